@@ -1,15 +1,20 @@
-# Commands under a `flock` on a folder ran side by side
+# Two mounts both grant a `flock` on a folder (open)
 
-**Showed.** Two commands under `flock FOLDER`, on two mounts, each added 1 to a counter, which rose by 1.
+**Showed.** Two commands under `flock FOLDER` each added 1 to a counter, which rose by 1.
 
 **Cause.** The kernel sends FUSE no request for a lock on a folder, and grants it among the users of one mount.
 
-**Fix.** Before a request is served, the mount looks in `/proc` whether its process, or an ancestor, has such a lock. If so the request waits for the cluster's lock on that folder.
-The coordinator gives a handle for a folder, which serves only to lock it. [The call itself still succeeds on both](folder-lock-returns-before-it-is-held.md).
+**Why it is open.** A fix was built, and undone. Before each request the mount looked in `/proc` for such a lock, and waited for the cluster's. The counter was then right, but an independent test found new bugs in plain use:
 
-**Cost.** While a process has a folder open without `O_NONBLOCK`, each of its requests, and its children's, scans its descriptors. A request that waits keeps others on that mount from changing names in its folder.
-With a coordinator of 0.4.0 nothing waits.
+- A signal ended the wait of a `stat`, so `[ -e f ] || echo 0 > f` overwrote data.
+- Programs hung for good in three ways: two users on one mount, two locks taken in one order, and waiters that held the kernel's lock on an output folder.
+- With 150 folders open, a `stat` took 0.2 s.
 
-**Test.** `mount::under_locks::commands_under_a_lock_on_a_folder_take_turns`.
+It also missed detached jobs, and a lock's second holder in a row was neither fenced nor committed. A second try bounded the waits and failed every later call. That turned the hangs into errors, but lost 17 of 50 updates in our own test.
+
+One way is left to try. A helper's own `flock` on the folder makes `flock -n` fail and `flock` wait, and `/proc/locks` names the waiter. The mount could hold one from each `open` until it has the cluster's.
+Then `LOCK_NB` would also fail when nobody has the lock.
+
+**Test.** `bugs/open/flock-on-a-folder-is-granted-twice`.
 
 **Found by.** An independent test of the mount.

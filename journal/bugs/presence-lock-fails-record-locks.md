@@ -4,7 +4,7 @@
 
 **Cause.** The fix for SQLite's lost row took those locks to guard the whole file.
 
-**Fix.** A short range past the end guards only itself. A `flock` guards nothing once its process takes `fcntl` locks.
+**Fix.** A short range past the end guards only itself. A shared `flock` guards nothing once its process takes `fcntl` locks.
 
 **Cost.** Those locks do not keep a transaction's write from being reloaded.
 

@@ -4,9 +4,9 @@
 
 **Cause.** The fix that has an unlock commit other files made it fail for them too.
 
-**Fix.** A file that has been removed fails no unlock. A lock on a part of a file fails only for its own file.
+**Fix.** A file that has been removed fails no unlock. SQLite's lock fails only for its database.
 
-**Cost.** Other files' losses under such a lock are told only to their descriptors.
+**Cost.** Other files' losses under SQLite's lock are told only to their descriptors.
 
 **Test.** `mount::under_locks::a_log_that_has_been_removed_fails_no_commit_of_sqlites`.
 

@@ -148,7 +148,6 @@ impl Filesystem for Dispatch {
         if is_past(handle.0) {
             return self.serve(async move { kernel.tree.snapshots.close(handle) });
         }
-        self.tree.open_folders.close(handle);
         self.serve(async move { kernel.listings.close(handle) });
     }
 
@@ -305,8 +304,7 @@ impl Filesystem for Dispatch {
         setxattr(ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool)
             [name, value] (&call, ino, &name, &value, flags) -> ReplyEmpty, () => reply.ok();
         removexattr(ino: INodeNo, name: &OsStr) [name] (&call, ino, &name) -> ReplyEmpty, () => reply.ok();
-        opendir(ino: INodeNo, flags: OpenFlags) [] (&call, ino, flags)
-            -> ReplyOpen, handle => reply.opened(handle, FopenFlags::empty());
+        opendir(ino: INodeNo, _: OpenFlags) [] (&call, ino) -> ReplyOpen, handle => reply.opened(handle, FopenFlags::empty());
         readdir(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)
             -> ReplyDirectory, () => reply.ok();
         readdirplus(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)

@@ -94,9 +94,7 @@ impl KernelRequests {
         if self.only_account.is_some() && ![self.only_account, Some(0)].contains(&request.account) {
             return Err(FuseError(Errno::EACCES));
         }
-        let tenant = self.tree.tenants.of_account(request.account).await?;
-        Box::pin(self.tree.take_folder_locks(request, tenant.number)).await?;
-        Ok(tenant)
+        self.tree.tenants.of_account(request.account).await
     }
 
     /// The caller, for a change of names or attributes: within its [fence](crate::fences), if it has one.
@@ -740,7 +738,7 @@ impl KernelRequests {
     }
 
     /// Programs open folders just to sync or enter them, so this must not read the listing.
-    pub async fn opendir(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<FileHandle> {
+    pub async fn opendir(&self, request: &Call, ino: INodeNo) -> Result<FileHandle> {
         if is_past(ino.0) {
             return Ok(self.tree.snapshots.open_folder(&*self.caller(request).await?, ino).await?);
         }
@@ -754,12 +752,6 @@ impl KernelRequests {
             self.answer(request, self.tree.recall_or_list(&tenant, &node).await)?;
         }
         let handle = FileHandle(self.tree.tick());
-        // `opendir`, `find` and `tar` give this flag, and take no lock.
-        if let Some(process) =
-            process_of(request.thread).filter(|_| flags.0 & O_NONBLOCK == 0 && !self.tree.is_transaction)
-        {
-            self.tree.open_folders.open(handle, &tenant, &node, process);
-        }
         self.listings.open(handle, tenant, node);
         Ok(handle)
     }

@@ -13,7 +13,7 @@
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `folder_locks`, `folder_table`, `wal` | keeping other clients out |
+//! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -31,8 +31,6 @@ mod dispatch;
 mod door;
 mod fault;
 mod fences;
-mod folder_locks;
-mod folder_table;
 mod following;
 mod holding;
 mod hosted;

@@ -68,11 +68,13 @@ impl Table {
         self.0.entry(owner).and_modify(|owned| owned.covered.clear());
     }
 
-    /// A process that takes `fcntl` locks beside its `flock` goes by those for what it reads.
+    /// A process that takes `fcntl` locks beside a shared `flock` goes by those for what it reads.
     pub fn uncover_flocks(&mut self, process: u32) {
         let flocks =
             self.0.iter_mut().filter(|(owner, it)| owner.kind == LockKind::Flock && it.taking.process == process);
-        flocks.for_each(|(_, owned)| owned.covered.clear());
+        flocks
+            .filter(|(_, owned)| owned.is_exclusive.get(&0) == Some(&false))
+            .for_each(|(_, owned)| owned.covered.clear());
     }
 
     /// The ranges on which owners rely, through any of these open files.

@@ -20,7 +20,7 @@ use crate::lock_table::{Owner, Taking};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Stance;
-use crate::reloading::Obstacle;
+use crate::reloading::{Obstacle, SQLITE_LOCK_BYTES};
 use crate::tenants::Grip;
 use crate::tree::{Tree, describe};
 use crate::wal::{CONNECTED_BYTE, database_of};
@@ -254,9 +254,10 @@ impl Tree {
         let own = if whole_file { self.commit_versions(&asked.file.node).await } else { Ok(()) };
         let Some(taking) = taking.filter(|_| !self.is_transaction) else { return own };
         let others = self.commit_users_writes(asked.file, taking, whole_file).await;
-        // A lock on a part of a file answers only for that file. SQLite has committed by now, and must not hear otherwise.
-        let reaches_end = asked.file.node.shared.locks.table.lock().held(asked.owner(), &(i64::MAX as u64..u64::MAX));
-        if reaches_end.is_some() { own.and(others) } else { own }
+        // SQLite has committed by now, and must not hear otherwise.
+        let holds = |range| asked.file.node.shared.locks.table.lock().held(asked.owner(), &range).is_some();
+        let is_sqlites = holds(SQLITE_LOCK_BYTES) && !holds(0..SQLITE_LOCK_BYTES.start);
+        if is_sqlites { own } else { own.and(others) }
     }
 
     async fn commit_versions(self: &Arc<Self>, node: &Node) -> Result<()> {

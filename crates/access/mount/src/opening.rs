@@ -269,7 +269,7 @@ impl Tree {
         Ok(file)
     }
 
-    pub fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
+    fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
         let handle = FileHandle(self.tick());
         Opener {
             handle,

@@ -34,7 +34,8 @@ impl KernelFile {
         descriptors_of(process).filter(|&(_, device, number)| self.is(device, number)).map(|it| it.0).collect()
     }
 
-    /// Whether the process has a shared mapping of it, which may have to be `writable`, or hides its mappings. It may block.
+    /// Whether the process has a shared mapping of it, which is `writable` or else could be made so, or hides its mappings.
+    /// It may block.
     pub fn may_be_mapped_by(self, process: u32, writable: bool) -> bool {
         let is_meant = |line: &str| {
             let mut fields = line.split_ascii_whitespace();
@@ -44,7 +45,16 @@ impl KernelFile {
             Some(self.is(device, fields.next()?.parse().ok()?))
         };
         match fs::read(format!("/proc/{process}/maps")) {
-            Ok(maps) => String::from_utf8_lossy(&maps).lines().any(|line| is_meant(line) == Some(true)),
+            Ok(maps) if !String::from_utf8_lossy(&maps).lines().any(|line| is_meant(line) == Some(true)) => false,
+            Ok(_) if writable => true,
+            // This is far slower to read.
+            Ok(_) => fs::read(format!("/proc/{process}/smaps")).is_ok_and(|details| {
+                let mut is_ours = false;
+                String::from_utf8_lossy(&details).lines().any(|line| {
+                    is_ours |= is_meant(line) == Some(true);
+                    line.starts_with("VmFlags:") && std::mem::take(&mut is_ours) && line.contains(" mw")
+                })
+            }),
             Err(error) => error.kind() == std::io::ErrorKind::PermissionDenied && may_signal(process),
         }
     }
@@ -80,15 +90,6 @@ impl Descriptor {
     pub fn access(self) -> (bool, bool) {
         let mode = rustix::fs::lstat(self.path()).map_or(0, |link| link.st_mode);
         (mode & 0o400 != 0, mode & 0o200 != 0)
-    }
-
-    /// Whether the kernel has given its open file a `flock`, and if so whether that is exclusive.
-    pub fn flock(self) -> Option<bool> {
-        let described = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.process, self.number)).ok()?;
-        described
-            .lines()
-            .find(|line| line.starts_with("lock:") && line.contains(" FLOCK "))
-            .map(|it| it.contains(" WRITE "))
     }
 
     /// False too if the kernel will not say.

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
-use pactfs_types::op::Kind;
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
@@ -27,7 +26,7 @@ const RELOADS_MAX: usize = 32;
 /// A longer range is taken to have changed.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// SQLite locks these bytes for the whole database, however long that is.
-const SQLITE_LOCK_BYTES: Range<u64> = 1 << 30..(1 << 30) + 512;
+pub const SQLITE_LOCK_BYTES: Range<u64> = 1 << 30..(1 << 30) + 512;
 
 /// What keeps a node from being reloaded.
 pub enum Obstacle {
@@ -107,7 +106,7 @@ impl Tree {
         owners: &[Owner],
         is_new: bool,
     ) -> Result<Option<Obstacle>> {
-        if self.is_transaction || file.node.kind == Kind::Dir || file.node.state.lock().is_private {
+        if self.is_transaction || file.node.state.lock().is_private {
             return Ok(None);
         }
         let locker = file.handle;

@@ -125,7 +125,6 @@ impl Served {
         tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
         if !tree.is_transaction {
             _ = connection.map(widen_read_ahead);
-            tokio::spawn(Tree::tend_folder_locks(Arc::downgrade(&tree)));
             tokio::spawn(Tree::poll(Arc::downgrade(&tree)));
             tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
         }

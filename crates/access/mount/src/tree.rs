@@ -19,7 +19,6 @@ use crate::Scope;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
-use crate::folder_table::FolderTable;
 use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
@@ -58,7 +57,6 @@ pub struct Tree {
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
     pub threads: Threads,
     pub fences: Fences,
-    pub open_folders: FolderTable,
     pub holding: Holding,
     pub door: Door,
     pub site_links: SiteLinks,
@@ -100,7 +98,6 @@ impl Tree {
             naming_times: Mutex::default(),
             threads: Threads::default(),
             fences: Fences::default(),
-            open_folders: FolderTable::default(),
             holding: Holding::default(),
             site_links: SiteLinks::new(door.mounted_on.clone()),
             snapshots: Snapshots::default(),

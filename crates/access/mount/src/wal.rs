@@ -43,7 +43,10 @@ impl Tree {
             let mut files =
                 Vec::from_iter(self.open_files.lock().values().filter(|it| it.was_opened_as(&link)).cloned());
             files.retain(|file| connected.iter().any(|&other| file.is_reader_in(other)));
-            let Some(own) = files.iter().find(|file| file.is_reader_in(process)) else { continue };
+            let own = files.iter().filter(|file| file.is_reader_in(process)).max_by_key(|file| file.handle.0);
+            let Some(own) = &own.cloned() else { continue };
+            // The others are of a database that had this name before.
+            files.retain(|file| file.node.inode == own.node.inode);
             let is_apart = files.iter().any(|other| other.node.number != own.node.number);
             if connects && !is_apart {
                 let owners = own.node.shared.locks.table.lock().fcntl_owners(process);

@@ -35,8 +35,7 @@ impl Transaction {
         let place = self.reach(path, Resolution::ToName)?;
         let DirEntry { inode: file, kind } = place.found()?;
         let rights = (u16::from(access.read) * READ) | (u16::from(access.write) * WRITE);
-        let is_to_lock = kind == Kind::Dir && rights == READ;
-        if (kind != Kind::File && !is_to_lock) || rights == 0 {
+        if kind != Kind::File || rights == 0 {
             return Err(Error::invalid(format!("{path} is no file, or is opened neither to read nor to write")));
         }
         self.check_not_misled(&place, file, Some(rights))?;
@@ -45,17 +44,15 @@ impl Transaction {
         if !(self.owns(&inode) && (self.expected == Some(file) || self.made(file))) {
             self.require(&inode, rights, path)?;
         }
-        if leases && !is_to_lock && self.made(file) {
+        if leases && self.made(file) {
             self.open_files.to_lease = Some(file);
         }
-        // A folder's handle serves only to lock it, and is no path.
-        let access = if is_to_lock { OpenAccess::default() } else { access };
-        Ok(Handle { inode: file, access }.sign(&key, &self.user.name, self.trace.resolved(path).trim_end_matches('/')))
+        Ok(Handle { inode: file, access }.sign(&key, &self.user.name, self.trace.resolved(path)))
     }
 
     fn verify<'p>(&self, path: &'p FsPath) -> Option<(Handle, &'p str)> {
         let key = self.open_files.key.as_ref().filter(|_| !self.rechecks_rights)?;
-        Handle::verify(path, key, &self.user.name).filter(|(handle, _)| handle.access != OpenAccess::default())
+        Handle::verify(path, key, &self.user.name)
     }
 
     /// No name vouches for the file. So its activity is read instead, which every edit and its removal change.

@@ -144,3 +144,12 @@ fn a_mapping_keeps_the_lease_if_an_orphan_has_it_or_it_could_be_made_writable() 
     let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
     assert_eq!(said, "EBUSY\nEBUSY\n");
 }
+
+#[test]
+fn a_mapping_of_a_read_only_descriptor_keeps_no_lease() {
+    let program = r#"
+        idle, pages = os.open("there/f", os.O_RDWR), mmap.mmap(os.open("there/f", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+        print(attempt(lambda: open("here/f", "r+b", 0).write(b"1")), pages[:])"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "1 b'0'\n");
+}

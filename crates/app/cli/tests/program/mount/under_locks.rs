@@ -136,22 +136,6 @@ fn a_lock_ends_the_trust_in_what_was_missing_or_empty() {
 }
 
 #[test]
-fn commands_under_a_lock_on_a_folder_take_turns() {
-    let program = r#"
-        add = "for _ in $(seq 10); do flock . sh -ec 'exec 4< .; n=$(cat f); sleep 0.02; echo $((n + 1)) > f'; done"
-        adders = [subprocess.Popen(["sh", "-ec", add], cwd=folder) for folder in ["here", "there"] * 2]
-        folder = os.open("here", os.O_RDONLY | os.O_DIRECTORY)
-        for _ in range(10):
-            fcntl.flock(folder, fcntl.LOCK_EX)
-            count = int(open("here/f").read())
-            open("here/f", "w").write(str(count + 1))
-            fcntl.flock(folder, fcntl.LOCK_UN)
-        print(*[adder.wait() for adder in adders], int(open("there/f").read()))"#;
-    let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "0 0 0 0 50\n");
-}
-
-#[test]
 fn a_lock_that_only_marks_a_file_as_in_use_hinders_no_other() {
     let program = r#"
         for name, mark in ("byte", lambda it: fcntl.lockf(it, fcntl.LOCK_SH, 1, 99)), ("flock", lambda it: fcntl.flock(it, fcntl.LOCK_SH)):
@@ -208,4 +192,39 @@ fn a_wal_connection_that_shares_no_pages_with_the_others_is_refused() {
         print(waiter.returncode, tried(late), tried(late))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "refused None [(1,)]\n0 refused refused\n");
+}
+
+#[test]
+fn an_exclusive_flock_guards_its_file_beside_fcntl_locks() {
+    let program = r#"
+        fcntl.flock(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX)
+        sh("printf 5 | pactfs write --offset 0 /f")
+        print(attempt(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB), attempt(os.write, file, b"1"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EAGAIN ESTALE\n");
+}
+
+#[test]
+fn a_wal_database_can_be_made_again_beside_its_old_connection() {
+    let program = r#"
+        import sqlite3
+        connections = []
+        for _ in range(2):
+            sh("rm -f here/db*")
+            connections.append(db := sqlite3.connect("here/db"))
+            db.executescript("pragma journal_mode = wal; create table rows as select 1")
+            print(*db.execute("select * from rows"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "(1,)\n(1,)\n");
+}
+
+#[test]
+fn the_unlock_of_one_byte_fails_if_another_files_writes_are_lost() {
+    let program = r#"
+        sh("pactfs quota set --user admin --bytes 1MiB")
+        fcntl.lockf(lock := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX, 1)
+        os.write(os.open("here/data", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+        print(attempt(fcntl.lockf, lock, fcntl.LOCK_UN, 1))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EDQUOT\n");
 }

@@ -1,0 +1,11 @@
+# A late mapping that is made writable afterwards loses its stores in silence (open)
+
+**Showed.** A descriptor had given way, and another mount had written. Its program mapped it read-only, looked, called `mprotect` and stored.
+
+**Cause.** Only a writable mapping's first touch is refused.
+
+**Why it is open.** The look must succeed, since an open file keeps its version, and no request follows it. It is the same as for [pages that were read](mapping-after-a-read-loses-its-stores.md).
+
+**Test.** `bugs/open/late-mapping-made-writable-loses-its-stores`.
+
+**Found by.** A second independent test of [the fixes to the mount](../mount-rules.md).
