@@ -4,7 +4,9 @@
 
 **Cause.** Tasks record names and versions of bytes only.
 
-**Fix.** A job that publishes records the mode, owner, group and extended attributes of each file that its tasks saw, and each folder that they listed. The first three are compared with its snapshot too. Resuming ignores them, since a `chmod` is often what mends a job.
+**Fix.** A job that ends records the mode, owner, group and extended attributes of each file and folder that its tasks found. They are compared with its snapshot too. A change does not bar resuming, since a `chmod` is often what mends a job, but that job is then stale.
+
+The first fix left out folders that were not listed, and changes of extended attributes while the job ran or of anything while it had failed. An independent test found each.
 
 **Test.** `a_new_mode_outdates_a_job_whose_tasks_saw_that_file`.
 

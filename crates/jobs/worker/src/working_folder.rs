@@ -101,7 +101,8 @@ impl WorkingFolder {
         self.open_below(path, OFlags::PATH).is_ok()
     }
 
-    /// Whether this absolute path leads, through no link, to something that has not changed since that time of the wall clock.
+    /// Whether this absolute path leads, through no link, to a file that has not changed since that time of the wall clock.
+    /// A folder's time says nothing of what lies below it.
     pub fn machine_had(&self, path: &Path, then: std::time::Duration) -> bool {
         let Ok(_rights) = self.account.map(AssumedAccount::assume).transpose() else { return false };
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
@@ -109,7 +110,7 @@ impl WorkingFolder {
             return false;
         };
         // Whole seconds allow for the kernel's coarse clock.
-        File::from(found).metadata().is_ok_and(|found| found.ctime() + 1 < then.as_secs() as i64)
+        File::from(found).metadata().is_ok_and(|found| !found.is_dir() && found.ctime() + 1 < then.as_secs() as i64)
     }
 
     /// The paths that one entry of `outputs` matches. As in a job's input, a name that exists means itself.

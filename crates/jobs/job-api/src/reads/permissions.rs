@@ -6,8 +6,9 @@ use pactfs_client::{Aspect, Look};
 use pactfs_types::op::{Answer, Op, Stat};
 use pactfs_types::used_rows::InodeChange;
 use pactfs_types::{FsPath, InodeId, Result};
+use serde::{Deserialize, Serialize};
 
-use super::digests::{Ask, Digest, NOTHING, Thing, each, find, hash};
+use super::digests::{Ask, Digest, NOTHING, each, find, hash};
 use super::rows::JobRows;
 
 const XATTRS_AT_ONCE: usize = 64;
@@ -15,17 +16,28 @@ const XATTRS_AT_ONCE: usize = 64;
 const OWN_BYTES_MAX: usize = 128 << 20;
 
 /// The files and folders whose mode or owner a failed job has set, each with its path and how the job left those. Since format 5.
-pub type OwnPermissions = BTreeMap<InodeId, (FsPath, Digest)>;
+pub type OwnPermissions = BTreeMap<InodeId, (FsPath, [LeftPermission; 3])>;
+
+/// A mode, an owner or a group. Since format 5.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LeftPermission {
+    value: Digest,
+    is_own: bool,
+}
+
+fn each_permission(stat: &Stat) -> [Digest; 3] {
+    [hash(&stat.mode), hash(&stat.owner), hash(&stat.group)]
+}
 
 fn permissions(stat: &Stat) -> Digest {
     hash(&(stat.mode, &stat.owner, &stat.group))
 }
 
-/// The files that tasks looked at, and the folders that they listed. A folder that they only passed through does not count.
+/// All that tasks have found or listed.
 pub(super) fn paths_among<'a>(expected: impl IntoIterator<Item = &'a (Look, Digest)>) -> Vec<FsPath> {
     let path = |(look, digest): &(Look, Digest)| match look {
         Look::At(path, Aspect::Names) => Some(path.clone()),
-        Look::At(path, Aspect::Name) if ![NOTHING, Thing::Folder.digest()].contains(digest) => Some(path.clone()),
+        Look::At(path, Aspect::Name) if *digest != NOTHING => Some(path.clone()),
         _ => None,
     };
     expected.into_iter().filter_map(path).collect()
@@ -49,28 +61,41 @@ pub(super) async fn attributes(files: &impl Ask, paths: &[FsPath]) -> Result<Vec
 }
 
 impl JobRows {
-    /// The first of `paths` whose permissions others have changed since the job's snapshot.
-    pub(super) async fn first_with_new_permissions(
+    /// The first of `paths` whose [`attributes`], which are these now, others have changed since the job's snapshot.
+    pub(super) async fn first_with_new_attributes(
         &self,
         now: &impl Ask,
         pinned: &impl Ask,
         paths: &[FsPath],
-    ) -> Result<Option<Look>> {
-        let (mut then, mut first) = (HashMap::new(), None);
-        find(pinned, paths, |_, found| then.extend(found.ok().map(|stat| (stat.inode, permissions(&stat))))).await?;
-        let is_own =
-            |inode| self.rounds.iter().any(|round| round.inodes.get(&inode) >= Some(&InodeChange::Permissions));
-        let is_new =
-            |stat: Stat| !is_own(stat.inode) && then.get(&stat.inode).is_some_and(|&it| it != permissions(&stat));
-        find(now, paths, |index, found| first = first.or(found.is_ok_and(is_new).then_some(index))).await?;
-        Ok(first.map(|index| Look::At(paths[index].clone(), Aspect::Name)))
+        attributes_now: &[Digest],
+    ) -> Result<Option<FsPath>> {
+        let (attributes_then, mut then, mut first) = (attributes(pinned, paths).await?, HashMap::new(), None);
+        find(pinned, paths, |index, found| {
+            then.extend(found.ok().map(|stat| (stat.inode, (permissions(&stat), attributes_then[index]))));
+        })
+        .await?;
+        let is_new = |index: usize, stat: Stat| {
+            then.get(&stat.inode).filter(|then| then.1 != attributes_now[index]).is_some_and(|&(then, _)| {
+                // A task's change of extended attributes is recorded as one of times.
+                let least = if then == permissions(&stat) { InodeChange::Times } else { InodeChange::Permissions };
+                self.rounds.last().and_then(|round| round.inodes.get(&stat.inode)) < Some(&least)
+            })
+        };
+        find(now, paths, |index, found| first = first.or(found.is_ok_and(|stat| is_new(index, stat)).then_some(index)))
+            .await?;
+        Ok(first.map(|index| paths[index].clone()))
     }
 
-    /// Those that the round which has just failed has set.
-    pub async fn own_permissions(&self, now: &impl Ask) -> Result<OwnPermissions> {
+    /// Adds to `own` those that the round which has just failed has set.
+    pub async fn own_permissions(
+        &self,
+        now: &impl Ask,
+        pinned: &impl Ask,
+        mut own: OwnPermissions,
+    ) -> Result<OwnPermissions> {
         let is_set =
             |inode: &InodeId| self.rounds.last().and_then(|it| it.inodes.get(inode)) == Some(&InodeChange::Permissions);
-        let (mut inodes, mut paths, mut own, mut bytes) = (Vec::new(), Vec::new(), OwnPermissions::new(), 0);
+        let (mut inodes, mut paths, mut then, mut bytes) = (Vec::new(), Vec::new(), HashMap::new(), 0);
         for (&id, folder) in &self.folders {
             for (name, slot) in &folder.names {
                 if let Some(inode) = slot.occupant.inode().filter(is_set).filter(|_| bytes <= OWN_BYTES_MAX) {
@@ -81,23 +106,36 @@ impl JobRows {
                 }
             }
         }
+        find(pinned, &paths, |_, found| then.extend(found.ok().map(|stat| (stat.inode, each_permission(&stat)))))
+            .await?;
         find(now, &paths, |index, found| {
-            let found = found.ok().filter(|stat| stat.inode == inodes[index]);
-            own.extend(found.map(|stat| (stat.inode, (paths[index].clone(), permissions(&stat)))));
+            let Some(stat) = found.ok().filter(|stat| stat.inode == inodes[index]) else { return };
+            let (values, earlier) = (each_permission(&stat), own.get(&stat.inode));
+            let left = std::array::from_fn(|nth| LeftPermission {
+                value: values[nth],
+                is_own: then.get(&stat.inode).is_none_or(|then| then[nth] != values[nth])
+                    || earlier.is_some_and(|(_, left)| left[nth].is_own && left[nth].value == values[nth]),
+            });
+            own.insert(stat.inode, (paths[index].clone(), left));
         })
         .await?;
         Ok(own)
     }
 
-    /// Takes out of the rounds the permissions that others have set again. Those are not the job's doing, so `data` is to show them.
+    /// Sees to the permissions that others have changed since the job set them. If none of the job's is left, `data` is to show
+    /// them as they are. Otherwise it is to refuse, as it does when others have changed what the job has written.
     pub async fn forget_replaced_permissions(&mut self, now: &impl Ask, own: OwnPermissions) -> Result<()> {
         let (paths, left): (Vec<_>, Vec<_>) =
             own.into_iter().map(|(inode, (path, left))| (path, (inode, left))).unzip();
         find(now, &paths, |index, found| {
             let (inode, left) = left[index];
-            if found.is_ok_and(|stat| stat.inode == inode && permissions(&stat) != left) {
+            let Some(stat) = found.ok().filter(|stat| stat.inode == inode) else { return };
+            let kept = Vec::from_iter(left.iter().zip(each_permission(&stat)).filter(|(left, now)| left.value == *now));
+            if kept.len() < left.len() {
+                let change =
+                    if kept.iter().any(|(left, _)| left.is_own) { InodeChange::Bytes } else { InodeChange::Times };
                 let changes = self.rounds.iter_mut().filter_map(|round| round.inodes.get_mut(&inode));
-                changes.filter(|it| **it == InodeChange::Permissions).for_each(|it| *it = InodeChange::Times);
+                changes.filter(|it| **it == InodeChange::Permissions).for_each(|it| *it = change);
             }
         })
         .await

@@ -29,9 +29,12 @@ pub struct Settled {
     /// What it was about to publish, with no link on the way.
     pub(super) output: Option<FsPath>,
     pub(super) is_partial: bool,
-    /// For a published job, the [`attributes`] of the [`paths_among`] those expected. A new mode may be what mends a failed one.
+    /// The [`attributes`] of the [`paths_among`] those expected. They do not bar resuming, since a new mode may be the mend.
     #[serde(with = "Since::<5>")]
     pub(super) attributes: Vec<Digest>,
+    /// A path whose attributes others changed before the job ended.
+    #[serde(with = "Since::<5>")]
+    pub(super) mixed_attributes: Option<FsPath>,
 }
 
 pub(super) fn is_accepted(look: &Look, accepted: &[FsPath]) -> bool {
@@ -64,6 +67,7 @@ impl Settled {
             Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
             None => match self.first_diverted(files, accepted).await? {
                 Some(path) => (path.to_string(), "wrote to"),
+                None if self.output.is_none() => return Ok(None),
                 None => return self.compare_attributes(files).await,
             },
         };
@@ -71,12 +75,23 @@ impl Settled {
     }
 
     async fn compare_attributes(&self, files: &impl Ask) -> Result<Option<String>> {
-        let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
-        let mut pairs = self.attributes.iter().zip(attributes(files, &paths).await?);
-        let changed = pairs.position(|(&then, now)| then != NOTHING && then != now).map(|index| &paths[index]);
+        let changed = self.mixed_attributes.clone().or(self.first_with_other_attributes(files, &[]).await?);
         Ok(changed.map(|path| {
             format!("{path} has changed its mode, owner or extended attributes, which a task may have seen")
         }))
+    }
+
+    async fn first_with_other_attributes(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<FsPath>> {
+        let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
+        let mut all = self.attributes.iter().zip(attributes(files, &paths).await?).zip(paths);
+        Ok(all.find(|((then, now), path)| ![&NOTHING, now].contains(then) && !accepted.contains(path)).map(|it| it.1))
+    }
+
+    /// Counts the attributes that changed between the job's `failure` and its resuming. `pinned` shows its new snapshot.
+    pub async fn note_new_attributes(&mut self, failure: Self, pinned: &impl Ask, accepted: &[FsPath]) -> Result<()> {
+        let between = failure.first_with_other_attributes(pinned, accepted).await?;
+        self.mixed_attributes = self.mixed_attributes.take().or(failure.mixed_attributes).or(between);
+        Ok(())
     }
 
     /// Counts a site path that was set while the job ran as a change between two tasks. `pinned` shows the job's snapshot.

@@ -88,11 +88,9 @@ impl JobRows {
                 record.expected.insert((Look::At(path, Aspect::Note), hash(&site)));
             }
         }
-        if output.is_some() {
-            let paths = paths_among(&record.expected);
-            record.attributes = attributes(now, &paths).await?;
-            record.meddled = record.meddled.or(self.first_with_new_permissions(now, pinned, &paths).await?);
-        }
+        let paths = paths_among(&record.expected);
+        record.attributes = attributes(now, &paths).await?;
+        record.mixed_attributes = self.first_with_new_attributes(now, pinned, &paths, &record.attributes).await?;
         Ok(Settled { output, ..record })
     }
 

@@ -78,15 +78,20 @@ impl Active {
         let submitter = self.submitter(&job.submitter());
         let mut reads = rows.settle(&submitter.consistent().await?, &submitter.at(&job.pin), ending).await?;
         reads.note_new_site(&submitter.at(&job.pin)).await?;
+        if job.resumed_after.is_some()
+            && let Some((_, failure)) = self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await?
+        {
+            reads.note_new_attributes(failure, &submitter.at(&job.pin), &job.accepting).await?;
+        }
         if is_publishing {
             return self.ledger.store(job, &job.name().reads(), &reads).await;
         }
         self.ledger.store(job, &job.name().kept_reads(), &(finished, reads)).await?;
         if job.spec.reads_data() && formats::in_force() >= Format(5) {
-            let set = rows.own_permissions(&submitter.files()).await?;
-            if !set.is_empty() {
-                let all = OwnPermissions::from_iter(self.own_permissions(job).await?.into_iter().chain(set));
-                self.ledger.store(job, &job.name().own_permissions(), &all).await?;
+            let earlier = self.own_permissions(job).await?;
+            let own = rows.own_permissions(&submitter.files(), &submitter.at(&job.pin), earlier).await?;
+            if !own.is_empty() {
+                self.ledger.store(job, &job.name().own_permissions(), &own).await?;
             }
         }
         let has_written = rows.into_rounds().and_then(|mut rounds| rounds.pop()).is_some_and(|it| !it.is_empty());

@@ -166,6 +166,7 @@ fn no_link_that_would_dangle_is_published() {
         "cat > a; ln -s a result; gzip a",
         "pactfs ln -s $LOCAL/sorted $PACTFS_OUT/result",
         "ln -s /out/job/never result",
+        "ln -s /etc result",
         "ln -s result/x result",
     ] {
         check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);

@@ -371,8 +371,10 @@ fn data_hides_neither_what_others_put_in_the_jobs_folder_nor_a_mode_that_they_se
     let rig = Rig::without_accounts(1, 1);
     rig.put("/in", "x\n");
     rig.put("/tool", "");
+    rig.put("/shared", "");
     for (name, setup, map) in [
         ("folder", "pactfs mkdir -p /work/conf", "cat $PACTFS_DATA/work/conf/extra || true"),
+        ("group", "pactfs chmod 600 /shared", "stat -c %a $PACTFS_DATA/shared"),
         ("mode", "pactfs chmod 600 /tool", "stat -c %a $PACTFS_DATA/tool"),
     ] {
         let stages = format!(
@@ -385,4 +387,5 @@ fn data_hides_neither_what_others_put_in_the_jobs_folder_nor_a_mode_that_they_se
     check_says(&rig.refused("touch local/go; pactfs job resume folder"), &["the job itself changed /work", "--again"]);
     rig.sh("pactfs job resume mode; pactfs rm /work/conf/extra; pactfs job resume folder");
     assert_eq!(rig.output("mode"), "755\n");
+    check_says(&rig.refused("pactfs chown :lab /shared; pactfs job resume group"), &["the job itself changed /shared"]);
 }

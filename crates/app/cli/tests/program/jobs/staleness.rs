@@ -387,10 +387,25 @@ fn a_new_mode_outdates_a_job_whose_tasks_saw_that_file() {
     check_says(&rig.sh(&format!("{run}; pactfs chmod 600 /in; {run}")), &["up to date"]);
     check_says(&rig.refused(&format!("pactfs chmod 755 /tools/call; {run}")), &["/tools/call has changed its mode"]);
 
-    rig.arm("task-committed");
-    rig.sh(&format!("pactfs job submit --again {spec}"));
-    rig.reach("task-committed");
-    rig.sh("pactfs chmod 700 /tools/call");
-    rig.release("task-committed");
-    check_says(&rig.refused(&format!("pactfs job wait job; {run}")), &["/tools/call has changed"]);
+    let mark = r#"pactfs run --mount -- python3 -c "import os; os.setxattr(os.environ['PACTFS_MOUNT'] + '/tools/call', 'user.qc', b'x')""#;
+    for change in ["pactfs chmod 700 /tools/call"].into_iter().chain(can_mount().then_some(mark)) {
+        rig.arm("task-committed");
+        rig.sh(&format!("pactfs job submit --again {spec}"));
+        rig.reach("task-committed");
+        rig.sh(change);
+        rig.release("task-committed");
+        check_says(&rig.refused(&format!("pactfs job wait job; {run}")), &["/tools/call has changed"]);
+    }
+}
+
+#[test]
+fn so_does_one_that_a_folder_gets_between_a_failure_and_resuming() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /projects/a");
+    let stages = "keep_going = true\nmax_attempts = 1\nsetup.command = 'pactfs ls -l /projects'\nmap.command = '[ -e $LOCAL/go ]'";
+    let run = format!("pactfs job run {}", rig.spec("job", "/in", stages));
+    rig.refused(&run);
+    rig.refused("pactfs chmod 777 /projects/a; pactfs job resume job");
+    rig.sh("touch local/go; pactfs job resume job");
+    check_says(&rig.refused(&run), &["/projects/a has changed its mode"]);
 }
