@@ -55,8 +55,12 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
     /// Each of the `names` comes with when the job wrote it. Gives nothing if what lies behind them is too much, or too deep.
     pub async fn run(mut self, names: Vec<(FsPath, Position)>) -> Result<Option<Self>> {
         let (paths, written_at): (Vec<_>, Vec<_>) = names.into_iter().unzip();
-        find(self.now, &paths, |index, found| {
-            found.iter().for_each(|stat| self.meet(paths[index].clone(), stat, written_at[index].min(self.pinned_at)));
+        find(self.now, &paths, |index, found| match found {
+            Ok(stat) if matches!(stat.kind, Kind::Dir | Kind::Symlink) => {
+                self.meet(paths[index].clone(), &stat, written_at[index].min(self.pinned_at));
+            }
+            // Others have taken it away, so there is nothing to compare with whatever they put back.
+            _ => self.mixed.push(Look::At(paths[index].clone(), Aspect::Name)),
         })
         .await?;
         while let Some((path, stat, since)) = self.unvisited.pop().filter(|_| self.bytes <= BYTES_MAX) {
@@ -70,8 +74,7 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
 
     fn meet(&mut self, path: FsPath, stat: &Stat, since: Position) {
         self.bytes += path.as_str().len() + PATH_OVERHEAD_BYTES;
-        let counts = self.output.is_some() || (stat.kind == Kind::Dir && self.is_made_by_job(stat));
-        if !counts || self.is_transient(&path) || self.bytes > BYTES_MAX {
+        if self.is_transient(&path) || self.bytes > BYTES_MAX {
             return;
         }
         let since = if self.rows.accepted.contains(&stat.inode) { self.pinned_at } else { since };
@@ -94,7 +97,11 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
         let visit = |entry: &Entry| match folder.join(&entry.name).ok().zip(entry.stat.as_ref()) {
             Some((path, stat)) if self.bytes <= BYTES_MAX => {
                 names.insert(entry.name.clone(), self.holder(stat));
-                self.meet(path, stat, since);
+                if output.is_some() || (stat.kind == Kind::Dir && self.is_made_by_job(stat)) {
+                    self.meet(path, stat, since);
+                } else {
+                    self.bytes += entry.name.len() + PATH_OVERHEAD_BYTES;
+                }
             }
             _ => self.bytes = BYTES_MAX + 1,
         };

@@ -161,7 +161,8 @@ impl JobRows {
                     continue;
                 }
                 if let (Occupant::Folder(_) | Occupant::Link(_), Some(since)) = (occupant, slot.unexplored_since)
-                    && (output.is_some() || slot.was_missed)
+                    && (output.is_some()
+                        || (slot.was_missed && occupant.inode().is_some_and(|it| self.transactions.contains(&it.txn))))
                 {
                     tree.unexplored.push((path.clone(), since));
                 }

@@ -581,3 +581,13 @@ async fn a_folder_that_a_task_has_made_and_listed_must_stay() {
     assert!(!is_stale("mkdir e/s; ls e/s").await);
     assert!(is_stale("mkdir e/s; ls e/s | !rm-r e").await);
 }
+
+#[tokio::test]
+async fn a_job_is_not_resumed_if_others_have_replaced_a_folder_that_it_missed_and_then_made() {
+    for fails_at in [2, 3] {
+        let task = Event::Tasks(vec!["cat f/b; put f/s/a 6".into()]);
+        let mut story = vec![task, Event::Other("rm-r f".into()), Event::Other("put f/b 7".into())];
+        story.insert(fails_at, Event::Fail);
+        assert!(judge("", &story).await.0.is_some(), "{story:?}");
+    }
+}
