@@ -84,7 +84,9 @@ impl Settled {
     async fn first_with_other_attributes(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<FsPath>> {
         let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
         let mut all = self.attributes.iter().zip(attributes(files, &paths).await?).zip(paths);
-        Ok(all.find(|((then, now), path)| ![&NOTHING, now].contains(then) && !accepted.contains(path)).map(|it| it.1))
+        // A path that is missing on either side is judged by its name.
+        let differ = |then: Digest, now: Digest| then != now && ![then, now].contains(&NOTHING);
+        Ok(all.find(|((then, now), path)| differ(**then, *now) && !accepted.contains(path)).map(|it| it.1))
     }
 
     /// Counts the attributes that changed between the job's `failure` and its resuming. `pinned` shows its new snapshot.
