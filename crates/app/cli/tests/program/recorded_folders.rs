@@ -127,10 +127,13 @@ fn says_all(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(now), Value::Object(then)) => {
             // Up to 0.4.0 a folder's version went on, after its inode, to tell when its names had changed.
-            let inode = |version: &Value| Vec::from_iter(version.as_str().unwrap().split('-').take(2)).join("-");
+            let as_made = |version: &Value| {
+                let inode = Vec::from_iter(version.as_str().unwrap().split('-').take(2)).join("-");
+                Value::from(format!("{inode}-0-{}", inode.split(':').next().unwrap()))
+            };
             let is_folder = then.get("type").is_some_and(|kind| kind == "dir");
-            let agree = |key, now, then| {
-                if is_folder && key == "version" { inode(now) == inode(then) } else { says_all(now, then) }
+            let agree = |key, now: &Value, then| {
+                if is_folder && key == "version" { *now == as_made(then) } else { says_all(now, then) }
             };
             then.iter().all(|(key, then)| now.get(key).is_some_and(|now| agree(key.as_str(), now, then)))
         }
