@@ -9,3 +9,5 @@
 **Test.** `test_a_stream_that_is_dropped_within_a_call_publishes_nothing`, which is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**An independent review** upheld this: the calls are identical.

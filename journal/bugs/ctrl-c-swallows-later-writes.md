@@ -13,3 +13,5 @@
 **Found by.** An independent test of the clients.
 
 **An independent test of the fix** found that it left out coroutines and generators. They count now: see `test_a_transaction_whose_coroutine_failed_swallows_no_later_write`. Before Python 3.13, one that is cancelled where it waits may look as if it still waited, and so is missed.
+
+**A second independent test** found that a dropped generator counted as a failure, and that another thread did not see a coroutine's failure. Both are mended, and `test_failed_calls.py` has them.

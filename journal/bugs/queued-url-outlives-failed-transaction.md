@@ -9,3 +9,5 @@
 **Test.** `test_a_url_that_a_failed_block_left_in_a_pool_is_refused`, which is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**An independent review** refuted this for `ThreadPoolExecutor`, whose waiting work can be noted at the failure through private names. That is left to try.

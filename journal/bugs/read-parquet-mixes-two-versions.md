@@ -9,3 +9,5 @@
 **Test.** `test_pyarrow_reads_one_version_of_a_file_that_is_replaced`, which is expected to fail.
 
 **Found by.** An independent test of the clients.
+
+**An independent review** refuted this for pandas by URL, which could be given a bound filesystem for that call. That is left to try. It stands for a shared filesystem.

@@ -9,3 +9,5 @@
 **Test.** `test_a_copy_by_cp_p_keeps_its_group`, which is expected to fail.
 
 **Found by.** Reading, while [its family](snakemake-rule-changes-files-group.md) was mended.
+
+**Other ways.** An independent test showed the same for a file that is renamed and then replaced by `sed -i`, or copied back to its old name. The overlay ends as it would after a copy. The test has both.

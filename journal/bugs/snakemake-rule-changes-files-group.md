@@ -13,3 +13,5 @@
 **Found by.** An independent test of the clients.
 
 **An independent test of the fix** found that a copy of a hard-linked file stayed a link, `sed -i.bak` still lost the group, a link to another's file failed the job, and a second hard link went stale. A copy now counts as a move only if the file has one name, a refused link becomes a copy, and the snapshot gives each name its own node. `test_copies_and_backups_of_hard_linked_and_private_files_come_out_as_on_a_disk` and the next test show these.
+
+**A second independent test** found that a copy onto an old file still stayed a link. A hard link that lands on an old name now becomes a separate file, even by `mv`: see `test_a_copy_onto_an_old_file_is_no_hard_link`.

@@ -13,3 +13,5 @@
 **Found by.** An independent test of the clients.
 
 **An independent test of the fix** found that it skipped Spark's check that a new managed folder is empty, kept old partitions in the dynamic mode, failed on no partitions, and let two overwrites collide in the catalog. The check is back, the write is static, and one driver's overwrites take turns. Two drivers can still collide, and the error then says that the files have committed. The last two tests of `test_tables.py` show these.
+
+**A second independent test** found old partitions kept if `path` named the managed table's own folder. That write is static too.

@@ -9,3 +9,5 @@
 **Test.** `test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open`, which is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**An independent review** refuted this for `multiprocessing.Process`, where `multiprocessing.util.Finalize` could report the loss. That is left to try. It stands for a bare `os._exit`.

@@ -9,3 +9,5 @@
 **Test.** `test_a_write_is_saved_after_its_own_function_has_caught_an_interrupt`, which is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**An independent review** upheld this. But `note_unsaved` could make such a process exit 1, which is left to try.

@@ -13,3 +13,5 @@
 **Found by.** An independent test of the clients.
 
 **An independent test of the fix** found that it missed `open_files`, compressors, archives and a file that is never closed, and refused a write within an `except` block. All are now decided as the cache opens the file.
+
+**A second independent test** found that a read during a write made the cache upload the old bytes, that an older exception raised again saved half a file, and that an append got through with `target_protocol`. Each upload is now refused.

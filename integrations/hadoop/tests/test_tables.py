@@ -165,6 +165,10 @@ def test_save_as_table_replaces_every_partition_and_rivals_take_turns(spark):
     assert spark.table("sales").collect() in ([(1, 1)], [(2, 2)])
     overwrite_sales(spark, 0, count=0)
     assert spark.table("sales").count() == 0
+    overwrite_sales(spark, 5)
+    own = spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:") + "/sales"
+    spark.range(1).selectExpr("id", "id as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path=own)
+    assert spark.table("sales").collect() == [(0, 0)]
 
 
 @one_catalog

@@ -43,9 +43,10 @@ def in_finalizer() -> bool:
     return False
 
 
-def leaving_failure() -> BaseException | None:
+def leaving_failure(package: str = "") -> BaseException | None:
     """What a calling `__exit__` was given. An `ExitStack` passes on a failure of its clean-up without handling it."""
-    given = (each for frame in frames() if frame.f_code.co_name == "__exit__" for each in _arguments(frame))
+    exits = (frame for frame in frames() if frame.f_code.co_name == "__exit__")
+    given = (each for it in exits if str(it.f_globals.get("__name__")).startswith(package) for each in _arguments(it))
     return next((each for each in given if isinstance(each, BaseException)), None)
 
 
@@ -82,9 +83,11 @@ class Beginners:
     def _has_ended(self, frame: FrameType) -> bool:
         if sys.version_info < (3, 13) and frame.f_code.co_flags & _RESUMABLE:
             # There `clear` would end one that is only suspended.
+            is_running = frame in frames() if self._thread == threading.get_ident() else frame.f_back is not None
             following = frame.f_code.co_code[frame.f_lasti + 2 : frame.f_lasti + 3]
             is_suspended = _instruction(frame) == "YIELD_VALUE" or dis.opmap.get("YIELD_FROM", -1) in list(following)
-            return self._thread == threading.get_ident() and not is_suspended and frame not in frames()
+            # Its own thread may have resumed it since the first look.
+            return not (is_running or is_suspended or (self._thread != threading.get_ident() and frame.f_back))
         try:
             frame.clear()
         except RuntimeError:
@@ -94,7 +97,9 @@ class Beginners:
     def have_failed(self) -> bool:
         """Whether an exception has ended one of them."""
         for frame in filter(self._has_ended, self._running.copy()):
-            if not _instruction(frame).startswith("RETURN_"):
+            # A generator that its caller has dropped ends where it last yielded.
+            dropped = ("YIELD_VALUE", "RESUME") if frame.f_code.co_flags & inspect.CO_GENERATOR else ()
+            if not _instruction(frame).startswith(("RETURN_", *dropped)):
                 return True
             self._running.discard(frame)
         return False

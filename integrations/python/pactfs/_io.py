@@ -141,7 +141,7 @@ class Raw(io.RawIOBase):
             # The buffer has been flushed by now. pyarrow drops a blank file as it raises about a schema or an option.
             self._may_be_dropped |= not self._was_written
             return self._end(None)
-        failure = self._if_new(_failure())
+        failure = self._if_new(_failure()) or _callers.leaving_failure("fsspec.core")
         finish, self._finish, self.failed_to_close = self._finish, None, True
         try:
             if failure:

@@ -70,8 +70,8 @@ def _prepare_to_write(cache: Any, path: str) -> None:
         raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; use no cache")
     _handled_at_open[path] = sys.exc_info()[1]
     # Its copy is about to differ from the version that it is filed under.
-    if cache.check_files and (filed := cache._metadata.check_file(path, None)):
-        cache._metadata.update_file(path, filed[0] | {"uid": ""})
+    if cache.check_files and (filed := cache._metadata.cached_files[-1].get(path)):
+        cache._metadata.update_file(path, filed | {"uid": ""})
         cache.save_cache()
 
 
@@ -133,16 +133,27 @@ def _copies_being_uploaded() -> list[Any]:
     return []
 
 
+def _was_fetched_since_open(copy: Any) -> bool:
+    if not isinstance(copy.fs, CachingFileSystem) or not copy.fs.check_files:
+        return False
+    copy.fs.load_cache()
+    return bool(copy.fs._metadata.cached_files[-1].get(copy.path, {}).get("uid"))
+
+
 def _check_whole(copy: Any) -> None:
     in_block = any(_callers.call_of(layer.__exit__) for layer in (LocalTempFile, OpenFile, OpenFiles))
     failure = _callers.leaving_failure() if in_block else sys.exc_info()[1]
     if failure is _handled_at_open.pop(copy.path, None):
-        failure = None
+        failure = _callers.leaving_failure("fsspec.")
     many = _callers.call_of(OpenFiles.__exit__)
     if isinstance(failure, (Exception, KeyboardInterrupt)) and not isinstance(failure, StopIteration):
         raise failure
     if failure or _callers.in_finalizer():
         why = "it was left unfinished"
+    elif "a" in copy.mode:
+        why = "a cache would put its own copy in place of what others have written"
+    elif _was_fetched_since_open(copy):
+        why = "the cache fetched the old file over it meanwhile"
     elif many and any(file.compression for file in many.f_locals["self"]):
         why = "`open_files` does not compress what it writes through a cache"
     else:

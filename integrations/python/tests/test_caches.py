@@ -229,3 +229,30 @@ def test_a_checked_cache_does_not_give_a_file_that_was_never_closed(spec, path, 
     read(cache, path)
     cache.open(path, "wb").write(b"half")
     assert read(cache, path) == b"old"
+
+
+def test_a_write_fails_if_a_read_has_fetched_the_old_file_over_it(spec, path, tmp_path):
+    cache = checked(spec, tmp_path)
+    read(cache, path)
+    with pytest.raises(errors.Invalid, match="meanwhile"), cache.open(path, "wb") as file:
+        read(cache, path)
+        file.write(b"new")
+    with cache.open(path, "wb") as file:
+        file.write(b"new")
+    assert read(cache, path) == b"new"
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_an_older_exception_that_leaves_a_block_discards_its_file(client, path, cache):
+    try:
+        1 / 0
+    except ZeroDivisionError:
+        with contextlib.suppress(ZeroDivisionError), fsspec.open(f"{cache}pactfs://{path}", "wb"):
+            raise
+    assert client.read(path) == b"old"
+
+
+def test_a_cache_that_is_given_its_target_as_an_option_does_not_append(client, path):
+    with pytest.raises(errors.Invalid), fsspec.open_files([f"filecache://{path}"], "ab", target_protocol="pactfs"):
+        pass
+    assert client.read(path) == b"old"

@@ -44,7 +44,8 @@ def test_the_outcome_of_making_a_folder_does_not_pass_for_that_of_its_file(spec,
         fsspec.open(f"pactfs://{home}/f", "wb")
 
 
-def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, spec, home):
+@pytest.mark.parametrize("on_thread", [False, True])
+def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, spec, home, on_thread):
     async def fail():
         spec.start_transaction()
         await asyncio.to_thread(spec.touch, f"{home}/inside")
@@ -54,7 +55,17 @@ def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, sp
         with contextlib.suppress(KeyError):
             await fail()
         with pytest.raises(errors.Invalid, match="now aborted"):
-            spec.touch(f"{home}/refused")
+            await asyncio.to_thread(spec.touch, f"{home}/refused") if on_thread else spec.touch(f"{home}/refused")
 
     asyncio.run(go_on())
     assert client.listdir(home) == []
+
+
+def test_a_transaction_outlives_a_generator_that_is_dropped(client, spec, home):
+    def paths():
+        spec.start_transaction()
+        yield f"{home}/f"
+
+    spec.touch(next(paths()))
+    spec.end_transaction()
+    assert client.listdir(home) == ["f"]

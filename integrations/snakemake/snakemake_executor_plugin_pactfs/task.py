@@ -232,7 +232,9 @@ class Changes:
             found = current(source) or clash(source)
             # A copy shares nothing with the old file's other names, and its maker may give it any mode.
             may_have_mode = found["owner"] == submitter() or ("lower" / source).lstat().st_mode == file.new.st_mode
-            if file.is_copied_up() or (found["links"] == 1 and may_have_mode):
+            # `cp -a` onto an old file leaves the same marks as a rename.
+            is_alone = found["links"] == 1
+            if (is_alone or not file.old) if file.is_copied_up() else (is_alone and may_have_mode):
                 sources[file.path] = source
             else:
                 self.models[file.path] = found
@@ -316,7 +318,7 @@ class Changes:
             pactfs("put", str(upper), f"/{path}")
         if keeps_mode and found["mode"] != mode:
             chmod(path, found["mode"] & 0o777)
-        take_after(found, path)
+        take_after(self.models.get(path, found), path)
 
     def store_other(self, entry: Entry) -> None:
         self.make_way(entry)

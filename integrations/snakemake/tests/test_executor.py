@@ -498,8 +498,9 @@ def test_a_job_that_a_killed_snakemake_left_is_cancelled_though_its_rule_was_ren
 
 
 @pytest.mark.xfail(reason="snakemake-copy-loses-its-group", raises=AssertionError, strict=True)
-def test_a_copy_by_cp_p_keeps_its_group(workflow):
-    workflow.write('rule copy:\n    output: "out"\n    shell: "cp -p cohort out"\n')
+@pytest.mark.parametrize("steps", ["cp -p cohort out", "mv cohort out; sed -i s/p/P/ out", "mv cohort out; cp -a out cohort"])
+def test_a_copy_by_cp_p_keeps_its_group(workflow, steps):
+    workflow.write(f'rule copy:\n    output: "out"\n    shell: "{steps}"\n')
     (workflow / "cohort").write_text("patient 1\n")
     workflow.cluster.run("pactfs", "chown", ":patients", f"/{workflow.folder.name}/cohort")
     workflow.run()
@@ -539,3 +540,22 @@ def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(w
         mount.wait()
     assert (workflow / "out").read_text() == "ACGT"
     assert (workflow.stat("ref")["owner"], workflow.stat("out")["owner"]) == ("admin", "ada")
+
+
+def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
+    workflow.write('rule copy:\n    output: touch("out")\n    shell: "cp -a staged mine; rm staged"\n')
+    for name in "raw", "mine":
+        (workflow / name).write_text(name)
+    os.link(workflow / "raw", workflow / "staged")
+    workflow.run()
+    assert ((workflow / "mine").read_text(), workflow.stat("mine")["links"]) == ("raw", 1)
+
+
+@pytest.mark.xfail(reason="snakemake-moved-folder-splits-hard-links", raises=AssertionError, strict=True)
+def test_a_moved_folder_keeps_its_hard_links(workflow):
+    workflow.write('rule move:\n    output: touch("out")\n    shell: "mv old new"\n')
+    (workflow / "old").mkdir()
+    (workflow / "old/a").touch()
+    os.link(workflow / "old/a", workflow / "old/b")
+    workflow.run()
+    assert workflow.stat("new/a")["links"] == 2

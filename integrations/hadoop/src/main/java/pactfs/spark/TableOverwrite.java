@@ -69,11 +69,15 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
     String unique = "pactfs_draft_" + UUID.randomUUID().toString().replace("-", "");
     TableIdentifier draftName = new TableIdentifier(unique, name.database(), name.catalog());
     Map<String, String> options = wanted.storage().properties();
+    // A path with no scheme takes that of the old folder.
+    boolean replacesManaged = isManaged(old) && folderOf(old).equals(MountedPath.of(new Path(old.location().resolve(folder))));
     if (isManaged(wanted)) {
       // Spark would write into an empty folder: the old table's once that is dropped, or one that it has checked.
-      if (!isManaged(old) || !folderOf(old).equals(MountedPath.of(new Path(folder)))) {
+      if (!replacesManaged) {
         catalog.validateTableLocation(copy(wanted, name, wanted.tableType(), folder, options));
       }
+    }
+    if (isManaged(wanted) || replacesManaged) {
       TreeMap<String, String> whole = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
       whole.putAll(CollectionConverters.asJava(options));
       whole.put("partitionOverwriteMode", "static");

@@ -1,0 +1,11 @@
+# A Snakemake rule's `mv` of a folder splits its hard links (open)
+
+**Showed.** Each hard-linked file in the folder became a separate file of the submitter's.
+
+**Cause.** In the overlay `mv` copies a folder and removes it, which leaves just what `cp -a` and `rm -r` leave.
+
+**Fix.** None. Taking it for a rename kept a deliberate copy linked to its original, which a later edit then destroyed.
+
+**Test.** `test_a_moved_folder_keeps_its_hard_links`, which is expected to fail.
+
+**Found by.** An independent test of the clients.
