@@ -5,6 +5,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | name | what went wrong |
 |---|---|
 | [abandoned-lease-requests-hold-the-coordinator](abandoned-lease-requests-hold-the-coordinator.md) | Requests for a lease kept the coordinator busy long after their sender had gone |
+| [abandoned-restore-locks-out-a-good-key](abandoned-restore-locks-out-a-good-key.md) | A restore that was given up locked out a good key |
 | [accepted-link-hides-later-change](accepted-link-hides-later-change.md) | A job stayed up to date after a change behind a link that `job resume --accept` had named |
 | [account-passes-on-with-files](account-passes-on-with-files.md) | An account passed on with the files that it had left elsewhere |
 | [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |
@@ -25,7 +26,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [arrows-destructor-within-a-call-saves-half-a-file](arrows-destructor-within-a-call-saves-half-a-file.md) | A destructor of Arrow's that runs within a call saves half a file (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
+| [atomic-rerun-copies-a-spoilt-log-by-command](atomic-rerun-copies-a-spoilt-log-by-command.md) | An atomic script copied a spoilt log with a command |
 | [atomic-rerun-empties-its-log](atomic-rerun-empties-its-log.md) | An atomic script's second run emptied its log |
+| [atomic-rerun-fails-for-a-helpers-stderr](atomic-rerun-fails-for-a-helpers-stderr.md) | An atomic script failed for a helper's stderr |
 | [atomic-rerun-reads-its-aborted-runs-output](atomic-rerun-reads-its-aborted-runs-output.md) | An atomic script read its aborted run's output |
 | [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
 | [atomic-script-completes-without-its-output](atomic-script-completes-without-its-output.md) | An atomic script completed without its output |
@@ -44,6 +47,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
+| [briefly-full-namenodes-shed-the-snapshots](briefly-full-namenodes-shed-the-snapshots.md) | Briefly full namenodes shed the scheduled snapshots (open) |
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
@@ -131,6 +135,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [dependent-resumed-though-predecessor-reruns](dependent-resumed-though-predecessor-reruns.md) | A job was resumed with another, though a third that it came after had been submitted again |
 | [deposed-scheduler-shortens-workers-lease](deposed-scheduler-shortens-workers-lease.md) | A deposed scheduler could make a paused worker lose its attempts |
 | [deposed-sequencer-reads-successors-batches](deposed-sequencer-reads-successors-batches.md) | A coordinator that was deposed in the middle of a read stopped with "the queue has no gaps" |
+| [diff-fails-on-a-link-that-it-cannot-follow](diff-fails-on-a-link-that-it-cannot-follow.md) | `snapshot diff` failed on a link that loops |
 | [diff-misses-count-of-links](diff-misses-count-of-links.md) | `snapshot diff` missed a change in a file's count of links |
 | [diff-of-linked-folder-shows-nothing](diff-of-linked-folder-shows-nothing.md) | `snapshot diff` of a link to a folder showed nothing |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
@@ -156,6 +161,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
+| [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder can mix two moments (open) |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
@@ -181,8 +187,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
-| [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Commands under a `flock` on a folder ran side by side |
-| [folder-lock-returns-before-it-is-held](folder-lock-returns-before-it-is-held.md) | A `flock` on a folder returns before the cluster has granted it (open) |
+| [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Two mounts both grant a `flock` on a folder (open) |
 | [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree takes a folder past its quota (open) |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
@@ -247,6 +252,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder |
 | [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
 | [glob-with-final-slash-takes-files](glob-with-final-slash-takes-files.md) | A glob with a final slash also matched files |
+| [going-back-leaves-a-backup-alert-for-good](going-back-leaves-a-backup-alert-for-good.md) | Going back to 0.4.0 left a second record of a backup's target |
 | [gpu-task-is-never-retried](gpu-task-is-never-retried.md) | A task with a GPU was never run again after one failed attempt |
 | [gpu-task-outgrows-every-gpu-worker](gpu-task-outgrows-every-gpu-worker.md) | A task with a GPU was given more memory than any worker with a GPU had |
 | [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
@@ -288,18 +294,21 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
+| [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |
 | [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
 | [large-job-fails-after-its-last-map](large-job-fails-after-its-last-map.md) | A very large job failed for good after its last map |
 | [large-put-from-pipe-is-not-retried](large-put-from-pipe-is-not-retried.md) | A large `put` from a pipe was not run again after a conflict |
+| [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starves beside a busy rival (open) |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
 | [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent (open) |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -327,6 +336,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lock-file-holder-reads-old-ledger](lock-file-holder-reads-old-ledger.md) | A lock file does not bring other open files up to date (open) |
 | [lock-file-is-released-before-its-writes-commit](lock-file-is-released-before-its-writes-commit.md) | A lock file was released before the writes that it guarded had committed |
 | [lock-on-one-byte-lets-the-rest-be-reloaded](lock-on-one-byte-lets-the-rest-be-reloaded.md) | A lock on one byte lets the rest of its file be reloaded (open) |
+| [lockf-beside-a-flock-undoes-a-commands-write](lockf-beside-a-flock-undoes-a-commands-write.md) | An `fcntl` lock reloaded a file beneath an exclusive `flock` |
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none (open) |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
@@ -394,11 +404,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
+| [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start (open) |
+| [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
+| [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
@@ -476,6 +489,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decodes somebody else's coded file (open) |
+| [readers-mapping-keeps-an-idle-lease](readers-mapping-keeps-an-idle-lease.md) | A reader's mapping kept an idle writer's lease |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
 | [readv-writes-outside-its-buffers](readv-writes-outside-its-buffers.md) | The mount wrote outside the buffers of a `readv` that overwrote its own vector |
 | [rebalance-leaves-blocks-in-one-rack](rebalance-leaves-blocks-in-one-rack.md) | A rebalance left both copies of a block on one machine |
@@ -524,6 +538,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
+| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up (open) |
+| [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
@@ -613,6 +629,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
+| [signal-to-srun-kills-the-steps-children](signal-to-srun-kills-the-steps-children.md) | A signal to `srun` killed the step's children |
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
@@ -630,6 +647,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slow-read-has-no-second-try](slow-read-has-no-second-try.md) | A slow read failed at its first mishap, and fetched much of its data twice |
 | [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
+| [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
@@ -640,6 +658,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snapshot-refuses-tree-being-removed](snapshot-refuses-tree-being-removed.md) | A snapshot refused a tree that was being removed |
 | [snapshot-shows-later-link-counts](snapshot-shows-later-link-counts.md) | A snapshot showed each file's present count of links |
 | [snapshot-shows-later-times](snapshot-shows-later-times.md) | A snapshot showed each file's present time |
+| [snapshot-that-holds-no-room-is-shed-first](snapshot-that-holds-no-room-is-shed-first.md) | A snapshot that held no room was shed first |
+| [snapshots-are-shed-for-a-readers-bytes](snapshots-are-shed-for-a-readers-bytes.md) | Scheduled snapshots were shed for bytes that a reader kept |
+| [snapshots-are-shed-for-compressed-bytes](snapshots-are-shed-for-compressed-bytes.md) | Scheduled snapshots are shed for bytes that compress to nothing (open) |
 | [snapshots-are-shed-for-no-gain](snapshots-are-shed-for-no-gain.md) | Scheduled snapshots were shed for bytes that another snapshot kept |
 | [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
@@ -662,6 +683,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [step-ignores-open-mode-append](step-ignores-open-mode-append.md) | A step ignored `--open-mode=append` |
 | [steps-overwrite-each-others-output](steps-overwrite-each-others-output.md) | Steps overwrote each other's output |
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
+| [stopped-export-holds-up-all-exports-below](stopped-export-holds-up-all-exports-below.md) | A stopped export held up all exports below its folder |
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [stopping-mount-commits-part-of-an-append](stopping-mount-commits-part-of-an-append.md) | A mount that was stopping committed part of an append |
 | [stopping-mount-confirms-unlocks-and-loses-their-stores](stopping-mount-confirms-unlocks-and-loses-their-stores.md) | A mount that was stopping confirmed unlocks and lost their stores |
@@ -676,6 +698,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tail-stops-for-good-after-two-mounts-append](tail-stops-for-good-after-two-mounts-append.md) | `tail -F` stopped for good after two mounts had appended |
 | [tar-of-data-stores-the-workers-path](tar-of-data-stores-the-workers-path.md) | `tar` of `data` stored links to a folder on the worker |
 | [target-on-own-mount-counts-as-a-backup](target-on-own-mount-counts-as-a-backup.md) | A target on the cluster's own mount counted as a backup |
+| [target-whose-name-begins-anothers-takes-its-record](target-whose-name-begins-anothers-takes-its-record.md) | A target whose name begins another's took its record |
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
@@ -740,6 +763,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
+| [wal-database-made-again-is-refused](wal-database-made-again-is-refused.md) | A WAL database that was made again was refused |
 | [wal-reader-answers-from-the-past-after-a-pause](wal-reader-answers-from-the-past-after-a-pause.md) | A WAL connection answered from the past after a pause |
 | [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
 | [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
