@@ -559,3 +559,12 @@ def test_a_moved_folder_keeps_its_hard_links(workflow):
     os.link(workflow / "old/a", workflow / "old/b")
     workflow.run()
     assert workflow.stat("new/a")["links"] == 2
+
+
+@pytest.mark.xfail(reason="snakemake-copy-of-anothers-file-stays-theirs", raises=AssertionError, strict=True)
+def test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed(workflow):
+    workflow.write('rule take:\n    output: touch("out")\n    shell: "cp -a theirs mine; rm theirs"\n')
+    (workflow / "theirs").write_text("reads")
+    workflow.cluster.run("pactfs", "chown", "carol", f"/{workflow.folder.name}/theirs")
+    workflow.run()
+    assert workflow.stat("mine")["owner"] == workflow.stat("out")["owner"]

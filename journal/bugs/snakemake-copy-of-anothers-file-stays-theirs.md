@@ -1,0 +1,11 @@
+# In a Snakemake rule, a copy of another's file can stay theirs (open)
+
+**Showed.** After `cp -a theirs mine; rm theirs`, the copy still belongs to the old owner. And `ln theirs out || cp theirs out`, followed by an append to `out`, fails the job, which then changes nothing.
+
+**Cause.** Both came with [keeping files' owners](snakemake-rule-changes-files-group.md). A copy whose original is removed counts as a rename, since `mv` moves a folder that way. And every file seems to be the rule's own, so its `ln` succeeds.
+
+**Fix.** None has been tried. If no copy counted as a rename, the files of a moved folder would lose their owners and coding.
+
+**Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`, which is expected to fail. The second way has none.
+
+**Found by.** An independent test of that fix.
