@@ -4,7 +4,7 @@
 
 **Cause.** A kernel looks up each name before it makes it, which counted as missing all below it.
 
-**Fix.** A name that a transaction has missed exactly once, and that its mount then makes, was missed by the kernel alone. Its row says so, and nothing below it counts unless a task looked there. So a transaction's mount no longer answers by itself for names in a folder that it has just made.
+**Fix.** A name that a transaction has missed exactly once, and that its mount then makes, was missed by the kernel alone. Its row says so, and nothing below it counts unless a task looked there. Removing the name ends that excuse: an independent test found that a miss before a second `mkdir` was forgotten. So a transaction's mount no longer answers by itself for names in a folder that it has just made.
 
 **Test.** The cases `made`, `missed-by-command`, `made-by-command` and `missed-by-mount` in `jobs/moves.rs`.
 

@@ -443,6 +443,9 @@ impl Transaction {
     }
 
     pub(super) fn set_name(&mut self, folder: InodeId, name: &str, entry: Option<DirEntry>) {
+        if entry.is_none() {
+            self.reads.note_removed(&DirEntry::key(folder, name));
+        }
         match entry {
             Some(entry) => self.put(DirEntry::key(folder, name), &entry),
             None => self.delete(DirEntry::key(folder, name)),

@@ -223,6 +223,11 @@ impl ReadSet {
         self.rows.get(key).is_some_and(|read| read.purpose > Purpose::Writing)
     }
 
+    /// A program may now miss the name, and that would not be counted.
+    pub fn note_removed(&mut self, key: &Key) {
+        self.rows.get_mut(key).into_iter().for_each(|read| read.misses = Misses::More);
+    }
+
     pub fn was_missed_only_to_make(&self, key: &Key) -> bool {
         self.rows.get(key).is_some_and(|read| read.misses == Misses::OnlyToMake)
     }

@@ -89,6 +89,7 @@ fn all_in_a_folder_that_the_job_has_made_counts_if_a_task_had_missed_that() {
         ("missed-inside", "mkdir -p $D/own; pactfs cat /missed-inside/x || true", true),
         ("listed", "[ -d $D ] || mkdir $D; ls $D", true),
         ("made", "mkdir -p $D/own; echo ok > $D/own/log", false),
+        ("made-twice", "mkdir $D; mv $D $D.old; cat $D/x; mkdir $D", true),
         ("missed-by-command", "pactfs cat /missed-by-command/x; mkdir $D", true),
         ("made-by-command", "cat $D/x; pactfs mkdir /made-by-command", true),
         ("missed-by-mount", "mkdir -p $D; cat $D/x || true", true),
