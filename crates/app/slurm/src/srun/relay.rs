@@ -11,7 +11,7 @@ use std::process::{Child, Command};
 use nix::sys::signal::Signal::{self, SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use nix::sys::signal::{SigSet, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, getpgid, getsid};
 use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -88,10 +88,14 @@ impl Step {
     }
 
     fn pass_on_signals(&mut self) -> io::Result<()> {
+        let step = Pid::from_raw(self.process.id() as i32);
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
-            if signal != SIGCHLD && !self.witness.has_had(signal)? {
-                _ = kill(Pid::from_raw(self.process.id() as i32), signal);
+            // A step may leave our group, as `timeout` does. The worker's supervisor, which leads our session, reaches it anywhere.
+            let is_beside_us =
+                getpgid(Some(step)) == getpgid(None) || received.ssi_pid as i32 == getsid(None)?.as_raw();
+            if signal != SIGCHLD && !(self.witness.has_had(signal)? && is_beside_us) {
+                _ = kill(step, signal);
             }
         }
         Ok(())

@@ -87,3 +87,11 @@ fn a_steps_children_get_the_signals_of_its_group_and_not_those_of_srun() {
         kill -KILL -- -$!; while kill -0 $(< child); do sleep 0.1; done"#;
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
+
+#[test]
+fn a_step_that_has_left_the_group_of_srun_still_gets_its_signals() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -m; srun timeout 60 sh -c 'echo > ready; sleep 1000' &
+        set +m; until test -e ready; do sleep 0.1; done; kill -- -$!; wait $!";
+    check_ends(&rig, &submit(&rig, "", commands), &["ExitCode=143:0"]);
+}
