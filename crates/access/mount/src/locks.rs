@@ -256,7 +256,9 @@ impl Tree {
         let others = self.commit_users_writes(asked.file, taking, whole_file).await;
         // SQLite has committed by now, and must not hear otherwise.
         let holds = |range| asked.file.node.shared.locks.table.lock().held(asked.owner(), &range).is_some();
-        let is_sqlites = holds(SQLITE_LOCK_BYTES) && !holds(0..SQLITE_LOCK_BYTES.start);
+        let Range { start, end } = SQLITE_LOCK_BYTES;
+        let is_of_database = holds(start..end) && !holds(0..start) && !holds(end..u64::MAX);
+        let is_sqlites = is_of_database || database_of(&asked.file.node, &asked.range).is_some();
         if is_sqlites { own } else { own.and(others) }
     }
 
