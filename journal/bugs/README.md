@@ -29,12 +29,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-rerun-copies-a-spoilt-log-by-command](atomic-rerun-copies-a-spoilt-log-by-command.md) | An atomic script copied a spoilt log with a command |
 | [atomic-rerun-empties-its-log](atomic-rerun-empties-its-log.md) | An atomic script's second run emptied its log |
 | [atomic-rerun-fails-for-a-helpers-stderr](atomic-rerun-fails-for-a-helpers-stderr.md) | An atomic script failed for a helper's stderr |
+| [atomic-rerun-fails-for-a-steps-helper](atomic-rerun-fails-for-a-steps-helper.md) | An atomic script fails for a step's helper (open) |
 | [atomic-rerun-reads-its-aborted-runs-output](atomic-rerun-reads-its-aborted-runs-output.md) | An atomic script read its aborted run's output |
 | [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
 | [atomic-script-completes-without-its-output](atomic-script-completes-without-its-output.md) | An atomic script completed without its output |
 | [atomic-script-conflicts-with-its-log](atomic-script-conflicts-with-its-log.md) | An atomic script that ran `ls -l` could never commit |
 | [atomic-script-hangs-on-a-steps-daemon](atomic-script-hangs-on-a-steps-daemon.md) | An atomic script hung on a step's daemon |
 | [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
+| [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exports its folder runs again and again (open) |
 | [backup-has-neither-input-nor-output-of-a-job](backup-has-neither-input-nor-output-of-a-job.md) | A point had neither the input nor the output of a job |
 | [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaks the whole segment (open) |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
@@ -68,6 +70,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cat-in-run-splices-two-files](cat-in-run-splices-two-files.md) | Under `run`, `cat` went on in whatever file took its name |
 | [chain-of-duplicates-never-ends](chain-of-duplicates-never-ends.md) | On full datanodes a job could go on for ever |
 | [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
+| [chains-own-chmod-makes-it-stale-at-once](chains-own-chmod-makes-it-stale-at-once.md) | A chain's own `chmod` makes it stale at once (open) |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
 | [checked-filecache-keeps-old-bytes](checked-filecache-keeps-old-bytes.md) | A checked `filecache` kept old bytes under a new key |
 | [checked-link-count-is-not-validated](checked-link-count-is-not-validated.md) | Two transactions that each counted two links removed both |
@@ -238,6 +241,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [fsspec-writes-escape-transaction](fsspec-writes-escape-transaction.md) | Some writes within an fsspec transaction committed at once |
 | [ftruncate-succeeds-after-lost-writes](ftruncate-succeeds-after-lost-writes.md) | `ftruncate` succeeded on a descriptor whose writes had been lost |
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
+| [full-log-jams-a-wal-database](full-log-jams-a-wal-database.md) | A log that could not commit jammed a WAL database |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
 | [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's job makes a removal fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
@@ -602,6 +606,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
 | [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
+| [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returns before its first snapshot exists (open) |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
@@ -649,8 +654,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
+| [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs (open) |
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
+| [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
@@ -681,6 +688,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [step-empties-its-jobs-log](step-empties-its-jobs-log.md) | A step emptied its job's log |
 | [step-gets-a-groups-signal-twice](step-gets-a-groups-signal-twice.md) | A step got a group's signal twice |
 | [step-ignores-open-mode-append](step-ignores-open-mode-append.md) | A step ignored `--open-mode=append` |
+| [step-under-timeout-misses-its-groups-signal](step-under-timeout-misses-its-groups-signal.md) | A step under `timeout` missed its group's signal |
 | [steps-overwrite-each-others-output](steps-overwrite-each-others-output.md) | Steps overwrote each other's output |
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |
 | [stopped-export-holds-up-all-exports-below](stopped-export-holds-up-all-exports-below.md) | A stopped export held up all exports below its folder |
@@ -739,6 +747,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
 | [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |
+| [unlock-at-one-gibibyte-hides-a-failed-commit](unlock-at-one-gibibyte-hides-a-failed-commit.md) | An unlock at 1 GiB hid a failed commit |
 | [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
