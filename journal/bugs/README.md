@@ -24,6 +24,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
+| [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |
 | [arrows-destructor-within-a-call-saves-half-a-file](arrows-destructor-within-a-call-saves-half-a-file.md) | A destructor of Arrow's that runs within a call saves half a file (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
 | [atomic-rerun-copies-a-spoilt-log-by-command](atomic-rerun-copies-a-spoilt-log-by-command.md) | An atomic script copied a spoilt log with a command |
@@ -61,6 +62,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
+| [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
 | [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
 | [cancelling-array-on-full-disks-stops-scripts](cancelling-array-on-full-disks-stops-scripts.md) | Cancelling an array on full disks stopped all scripts |
@@ -781,6 +783,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key can store blocks in a former submitter's name (open) |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |
+| [wrappers-transaction-is-not-atomic](wrappers-transaction-is-not-atomic.md) | A failed transaction of a cache or of `DirFileSystem` committed |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |

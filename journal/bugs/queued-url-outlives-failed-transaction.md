@@ -4,10 +4,12 @@
 
 **Cause.** Python does not record who queued the work. The thread makes the same calls as for work that was queued after the block.
 
-**Fix.** None. It would take a patch of each kind of pool, or refusing all later writes by those threads. `txn.filesystem()` does not have the fault.
+**Fix.** A failure marks each item that waits or runs in a `ThreadPoolExecutor`, and each other thread that was started during the block. Their changes by URL are refused, and such an item cannot join a retry. A look at the queue is not enough, since an item can be on its way to an idle thread. So idle threads are given a barrier, and then looked at.
 
-**Test.** `test_a_url_that_a_failed_block_left_in_a_pool_is_refused`, which is expected to fail.
+**Still open** for other queues to older threads, and for pools of processes. Only refusing all their later writes would do, and `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work` shows a sound program that needs those. `txn.filesystem()` does not have the fault.
+
+**Cost.** Unrelated work that was queued at the failure is refused too, unless it has `join=False` or a transaction of its own. The fix uses private names of `concurrent.futures`.
+
+**Test.** `test_a_url_that_a_failed_block_left_in_a_pool_is_refused` and those after it. The one in `test_open_bugs.py` is expected to fail.
 
 **Found by.** Reading, while its family was mended.
-
-**An independent review** refuted this for `ThreadPoolExecutor`, whose waiting work can be noted at the failure through private names. That is left to try.

@@ -4,10 +4,12 @@
 
 **Cause.** pyarrow opens the path once for the footer and again for the pages. Outside a transaction each open must see the newest commit. A local disk has the same race.
 
-**Fix.** None. The second open comes from a thread of Arrow's, with nothing that ties it to the first, so it cannot be told from a new reader's. Reading one open file, or through `txn.filesystem()`, is safe.
+**Fix.** The filesystem that `read_parquet` or `read_table` makes for a URL reads one snapshot. For `filesystem=spec`, pyarrow makes a handler for each call or dataset, and that ties the two opens together: a read of pages raises `Conflict` if the file has changed since that handler read its footer.
 
-**Test.** `test_pyarrow_reads_one_version_of_a_file_that_is_replaced`, which is expected to fail.
+**Still open** where readers share one `PyFileSystem`, and another has read the new footer meanwhile, or where a cache gives pyarrow its local files. Nothing then tells whose open it is.
+
+**Cost.** Two more `stat`s for each open of a Parquet file.
+
+**Test.** `test_parquet_versions.py`. `test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version` is expected to fail.
 
 **Found by.** An independent test of the clients.
-
-**An independent review** refuted this for pandas by URL, which could be given a bound filesystem for that call. That is left to try. It stands for a shared filesystem.

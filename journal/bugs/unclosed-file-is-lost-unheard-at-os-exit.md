@@ -4,10 +4,12 @@
 
 **Cause.** No code of ours runs at `os._exit`, and a finalizer cannot raise.
 
-**Fix.** None. Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned. Under `pactfs run` the command fails.
+**Fix.** For `multiprocessing`, its `Finalize` now makes such a child exit 1. That alone does nothing for a pool, which ignores its workers' status, or kills them. So a child also logs each loss in an unlisted file of its parent's, whose next change or exit fails.
 
-**Test.** `test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open`, which is expected to fail.
+**Still open** for a program's own `os._exit`, and for a pool whose parent has not imported pactfs, since no code of ours runs there. Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned. Ending the worker at once makes `Pool.map` hang. Under `pactfs run` the command fails.
+
+**Cost.** One descriptor for each process, and one `fstat` for each change.
+
+**Test.** `test_children.py`. `test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open` is expected to fail.
 
 **Found by.** Reading, while its family was mended.
-
-**An independent review** refuted this for `multiprocessing.Process`, where `multiprocessing.util.Finalize` could report the loss. That is left to try. It stands for a bare `os._exit`.

@@ -8,7 +8,6 @@ import glob
 import os
 import posixpath
 import re
-import re
 import shutil
 import uuid
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
@@ -22,7 +21,8 @@ from fsspec.core import get_compression
 from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path
 
-from . import _io, _layers, errors
+from . import _io, _layers, _parquet, _wrappers, errors
+from ._client import Client
 from ._copying import Local, check_may_name_file, check_removable, named, places, stopping_at
 from ._files import Files
 from ._records import Stat
@@ -35,7 +35,7 @@ class Backend(AbstractFileSystem):
     """As in object stores, writing a file makes its missing folders. A subclass says which `Files` a call is for."""
 
     # pyarrow finds us only by the second, so that one must mean the same everywhere else.
-    protocol = ("pactfs", "fsspec+pactfs")
+    protocol = _wrappers.Protocols("pactfs", "fsspec+pactfs")
     root_marker = "/"
 
     @property
@@ -43,8 +43,14 @@ class Backend(AbstractFileSystem):
         raise NotImplementedError
 
     @property
-    def _files_to_change(self) -> Files:
+    def _files_for_this_work(self) -> Files:
+        """Raises if the caller's change may be meant for a transaction that it would not be part of."""
         return self._files
+
+    @property
+    def _files_to_change(self) -> Files:
+        _wrappers.check_none_has_transaction(self)
+        return self._files_for_this_work
 
     def _check_may_leave(self) -> None:
         """Raises unless a copy in another process would mean the same."""
@@ -214,7 +220,8 @@ class Backend(AbstractFileSystem):
         if not exist_ok:
             return self.mkdir(path)
         try:
-            self._files_to_change.mkdir(self._strip_protocol(path), parents=True)
+            # fsspec makes a file's folders as it opens it, even within a cache's transaction that defers the file.
+            self._files_for_this_work.mkdir(self._strip_protocol(path), parents=True)
         except errors.OutcomeUnknown:
             # Libraries do this before they write a file, and its outcome must not pass for the file's.
             message = f"contact was lost while making the folder {path}, which may now exist; repeat the call"
@@ -373,6 +380,9 @@ class Backend(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
+        with _layers.caches_upload() as drafts:
+            if drafts:
+                return self._store_drafts(drafts, rpath if isinstance(rpath, list) else [rpath])
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
         if recursive and not isinstance(rpath, list):
             found = set(sources)
@@ -382,8 +392,17 @@ class Backend(AbstractFileSystem):
             for path in found - set(map(os.path.dirname, found)):
                 if (maxdepth is None or os.path.islink(path)) and os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
-        with _layers.checking_upload(self._files._in_transaction) as more:
-            super().put(sources, targets, callback=callback, **options | more)
+        super().put(sources, targets, callback=callback, **options)
+
+    def _store_drafts(self, drafts: list[Any], paths: list[str]) -> None:
+        def store(filesystem: Backend) -> None:
+            for draft, path in zip(drafts, paths, strict=True):
+                filesystem.put_file(draft.fn, path, mode="create" if "x" in draft.mode else "overwrite")
+
+        if len(drafts) > 1 and isinstance(files := self._files_to_change, Client):
+            files.transact(lambda txn: store(txn.filesystem()))
+        else:
+            store(self)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -428,6 +447,8 @@ class Backend(AbstractFileSystem):
         self, path: str, mode: str = "rb", block_size: int | None = None, compression: str | None = None, **options: Any
     ) -> IO[Any]:
         def layers(raw: _io.Raw) -> IO[Any]:
+            if mode == "rb" and (footers := _parquet.footers_of_caller()) is not None:
+                return _parquet.Reader(cast(_io.Transactional, raw), footers)
             beneath = _io.buffered(raw, block_size if isinstance(block_size, int) else -1)
             file: Any = beneath
             if compression:

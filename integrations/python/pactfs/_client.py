@@ -13,7 +13,7 @@ import weakref
 from collections.abc import Callable
 from typing import IO, Any, Literal, TypeVar
 
-from . import _io, _native, errors
+from . import _io, _losses, _native, errors
 from ._files import Files, Path
 from ._jobs import Jobs
 
@@ -175,7 +175,7 @@ class Transaction(Files):
         try:
             self._writers.check_finished()
             if not self._ended:
-                _io.report_losses()
+                _losses.report()
         except BaseException:
             self.abort()
             raise

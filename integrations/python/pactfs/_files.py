@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import hashlib
 import json
 import os
@@ -10,7 +9,7 @@ import posixpath
 from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, TextIO, cast, overload
 
-from . import _io, _native, errors
+from . import _io, _losses, _native, errors
 from ._records import Stat, record
 
 if TYPE_CHECKING:
@@ -180,7 +179,7 @@ class Files:
         if len(letters) != 1 or not set(mode) <= set("rwxa+bt") or {"b", "t"} <= set(mode):
             raise ValueError(f"invalid mode: {mode!r}")
         if letters != ["r"] or "+" in mode:
-            _io.report_losses()
+            _losses.report()
         if letters == ["r"] or "+" in mode:
             raw: _io.Raw = self._open_transactional(path, letters[0], "+" in mode, parents)
         else:
@@ -190,7 +189,7 @@ class Files:
             if letters == ["a"] and "+" in mode:
                 raw.seek(0, os.SEEK_END)
             elif letters == ["a"] and not self._in_transaction:
-                cast(_io.Blind, raw).find_end()
+                cast(_io.Blind, raw).find_end(is_outside_transaction=True)
             file = layers(raw)
         except BaseException:
             raw.discard()
@@ -205,13 +204,7 @@ class Files:
             raise errors._of("exists", f"{path} exists")
         if not parents:
             self._basic_stat(posixpath.dirname(path) or path)
-
-        def ask_size() -> int:
-            with contextlib.suppress(errors.NotFound):
-                return self._basic_stat(path).size
-            return 0
-
-        return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b", ask_size)
+        return _io.Blind(_native.Writer(self._native, path, letter, parents), path, letter + "b", self._native)
 
     def _open_transactional(self, path: str, letter: str, both_ways: bool, parents: bool) -> _io.Transactional:
         files, commit = self._for_updating() if both_ways else (self._native.consistent(), None)
@@ -259,7 +252,7 @@ class Files:
 
     def _to_change(self) -> _native.Files:
         """A program that believes a lost file saved may be about to remove its source, or to mark it as done."""
-        _io.report_losses()
+        _losses.report()
         return self._native
 
     def _consistent(self) -> Files:

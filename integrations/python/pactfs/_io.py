@@ -8,7 +8,7 @@ Python states. A file is discarded if an exception leaves its block, if it is cl
 opened it handles a newer exception, if a finalizer closes it, or if it is never closed. Any other `close` saves it.
 
 No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, a
-binary file of fsspec's, which a library may hold, fails the process's next change or its exit (src/unsaved.rs).
+binary file of fsspec's, which a library may hold, fails the process's next change or its exit (`_losses`).
 """
 
 from __future__ import annotations
@@ -23,9 +23,9 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable, Iterator
-from typing import IO, TYPE_CHECKING, Any, TypeVar, cast
+from typing import IO, TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
-from . import _callers, _native, errors
+from . import _callers, _losses, _native, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -42,13 +42,6 @@ def _failure() -> BaseException | None:
     is_exiting = threading.current_thread() is threading.main_thread() and not threading.main_thread().is_alive()
     handled = sys.exc_info()[1] or _callers.leaving_failure()
     return handled or (getattr(sys, "last_value", None) if is_exiting else None)
-
-
-def report_losses() -> None:
-    """Raises, once, for the files that were lost outside a transaction with nobody told."""
-    if lost := _native.take_losses():
-        others = f" (the first of {len(lost)} lost files)" if len(lost) > 1 else ""
-        raise errors.FileLost(f"this call changed nothing, because an earlier file is lost: {lost[0]}{others}")
 
 
 def _locked(method: Method) -> Method:
@@ -217,7 +210,7 @@ class Raw(io.RawIOBase):
     def owe_to_process(self) -> None:
         """If this file is lost with nobody told, the process's next change fails, or else its exit."""
         advice = "close the file itself, best with `with`, and not only a compressor or an archive that writes to it"
-        _native.note_unsaved(id(self), f"{self.name} was left unfinished, so it is not saved; {advice}")
+        _losses.note_unsaved(id(self), f"{self.name} was left unfinished, so it is not saved; {advice}")
 
     def _is_closed_by_finalizer(self) -> bool:
         return not self._finalizer_allowed and _callers.in_finalizer()
@@ -228,7 +221,7 @@ class Raw(io.RawIOBase):
     def _end(self, failure: BaseException | None) -> None:
         self._finish = None
         passes_for_success = isinstance(failure, SystemExit) and not failure.code
-        _native.note_ended(id(self), passes_for_success or (self.spoils and not self._may_be_dropped))
+        _losses.note_ended(id(self), passes_for_success or (self.spoils and not self._may_be_dropped))
         self._release()
         super().close()
         joined, self._owed_to = self._owed_to, None
@@ -270,21 +263,40 @@ class Raw(io.RawIOBase):
         self.leave(failure) if kind else _end_block(self)
 
 
+class _End(NamedTuple):
+    """Where a file ended, and when it came to."""
+
+    size: int
+    mtime_ns: int | None
+
+    @staticmethod
+    def of(files: _native.Files, path: str) -> _End:
+        try:
+            stat = json.loads(files.stat(path, True))
+        except errors.NotFound:
+            return _End(0, None)
+        return _End(stat["size"], stat["mtime_ns"])
+
+
 class Blind(Raw):
     """Modes `w`, `x` and `a`. An appender reads the file's size only if it is asked its position, and then can seek."""
 
-    def __init__(self, writer: _native.Writer, name: str, mode: str, ask_size: Callable[[], int]) -> None:
+    def __init__(self, writer: _native.Writer, name: str, mode: str, files: _native.Files) -> None:
         super().__init__(name, mode, writer.finish)
         self._writer = writer
         self._appends = "a" in mode
         self._seekable = not self._appends
-        self._ask_size = ask_size
+        self._files = files
+        self._seen_outside: _End | None = None
         self._size = 0
 
     @_locked
-    def find_end(self) -> None:
+    def find_end(self, is_outside_transaction: bool = False) -> None:
         if not self._seekable:
-            self._position = self._size = self._size + self._ask_size()
+            self._check_open()
+            end = _End.of(self._files, self.name)
+            self._seen_outside = end if is_outside_transaction else None
+            self._position = self._size = self._size + end.size
             self._seekable = True
 
     def tell(self) -> int:
@@ -313,6 +325,10 @@ class Blind(Raw):
             raise io.UnsupportedOperation("an appender has no position to truncate at; give a size")
         self._check_open()
         size = self._position if size is None else size
+        # The size may come from `tell`, and must not cut off what others have appended since, or do before the close.
+        if self._seen_outside and _End.of(self._writer.files(), self.name) != self._seen_outside:
+            self.writes_begun += 1
+            raise errors._of("conflict", f"{self.name} has changed since it was opened, so it is not truncated")
         self._writer.truncate(size)
         self._size = size
         if not self._seekable:
@@ -321,6 +337,7 @@ class Blind(Raw):
 
     def _release(self) -> None:
         self.__dict__.pop("_writer", None)
+        self.__dict__.pop("_files", None)
 
 
 class Transactional(Raw):
@@ -350,6 +367,12 @@ class Transactional(Raw):
             size = int(json.loads(self._files.stat(self._path, True))["size"])
             self._expect()
         return size
+
+    def content_version(self) -> str:
+        """Differs once the file's bytes have changed, by a commit or within this transaction."""
+        with self._in_place():
+            stat = json.loads(self._files.stat(self._path, True, "all"))
+        return json.dumps([stat["inode"], stat["changed_by"], stat["edits"]])
 
     def readable(self) -> bool:
         return True

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from . import _io, _native, errors
+from . import _losses, _native, errors
 from ._records import Attempt, JobStatus, record
 from .errors import JobFailed
 
@@ -72,7 +72,7 @@ class Jobs:
         if self._joined:
             message = "this process has joined a transaction, which a job cannot be part of; connect(join=False)"
             raise errors._of("invalid", message)
-        _io.report_losses()
+        _losses.report()
         return self._native
 
     def _submit(self, spec: Spec, again: bool) -> str:

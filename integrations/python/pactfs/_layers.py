@@ -24,7 +24,7 @@ from fsspec.implementations.cached import (
 )
 from fsspec.implementations.zip import ZipFileSystem
 
-from . import _callers, errors
+from . import _callers, _wrappers, errors
 
 _ARCHIVES_CLOSE_THEIR_FILES = int(fsspec.__version__.split(".")[0]) >= 2027
 _last_download = threading.local()
@@ -47,6 +47,7 @@ def check_will_be_closed(path: str) -> None:
 
 def check_cache_may_open() -> None:
     """A cache that has a copy makes no call on us as it opens it, except to have the path spelt."""
+    _wrappers.adopt_calling_caches()
     for frame in itertools.islice(_callers.frames(), 2):
         if frame.f_code.co_name == "_un_chain" and (call := _callers.call_of(open_files)):
             if re.search(r"\b(simple|file)cache(://)?::", url := "::".join(frame.f_locals["bits"])):
@@ -65,14 +66,12 @@ def _check_mode(path: str, mode: str) -> None:
 
 def _prepare_to_write(cache: Any, path: str) -> None:
     check_will_be_closed(path)
+    if cache.transaction_type is not WriteCachedTransaction:
+        _wrappers.check_none_has_transaction(cache.fs)
     call = _callers.call_of(fsspec.AbstractFileSystem.open)
     if call and get_compression(path, call.f_locals["compression"]):
         raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; use no cache")
     _handled_at_open[path] = sys.exc_info()[1]
-    # Its copy is about to differ from the version that it is filed under.
-    if cache.check_files and (filed := cache._metadata.cached_files[-1].get(path)):
-        cache._metadata.update_file(path, filed | {"uid": ""})
-        cache.save_cache()
 
 
 def check_may_cache(path: str, is_joined: bool) -> None:
@@ -106,21 +105,21 @@ def key_for_cache(path: str, version: Callable[[str], str]) -> str:
 
 
 @contextlib.contextmanager
-def checking_upload(in_transaction: bool) -> Iterator[dict[str, str]]:
-    """Surrounds a `put`, and gives it more options. A cache keeps a copy that it uploads only if that has committed."""
-    copies, is_committed = _copies_being_uploaded(), False
+def caches_upload() -> Iterator[list[Any]]:
+    """Surrounds a `put`. Gives the drafts that a cache is uploading by it, if any, and then removes them."""
+    copies = _copies_being_uploaded()
     try:
         for copy in copies:
             _check_whole(copy)
-        yield {"mode": "create"} if any("x" in copy.mode for copy in copies) else {}
-        is_committed = not in_transaction
+        yield copies
     finally:
-        # `commit_many` uploads each file again as it closes it.
-        if not is_committed:
-            for copy in copies:
-                copy.autocommit = False
+        for copy in copies:
+            # `commit_many` would upload each file again as it closes it.
+            copy.autocommit = False
+            # The next reader must fetch the file anew.
+            for local in copy.fn, _wrappers.shared_copy_of(copy.fn) or copy.fn:
                 with contextlib.suppress(FileNotFoundError):
-                    os.remove(copy.fn)
+                    os.remove(local)
 
 
 def _copies_being_uploaded() -> list[Any]:
@@ -129,15 +128,11 @@ def _copies_being_uploaded() -> list[Any]:
     if call := _callers.call_of(WholeFileCacheFileSystem.commit_many):
         return list(call.f_locals["open_files"])
     if call := _callers.call_of(WriteCachedTransaction.complete):
-        return list(call.f_locals["self"].files)
+        transaction = call.f_locals["self"]
+        # It ends here. Older versions leave it open if the upload fails, and it would swallow later writes.
+        transaction.fs._intrans, transaction.fs._transaction = False, None
+        return list(transaction.files)
     return []
-
-
-def _was_fetched_since_open(copy: Any) -> bool:
-    if not isinstance(copy.fs, CachingFileSystem) or not copy.fs.check_files:
-        return False
-    copy.fs.load_cache()
-    return bool(copy.fs._metadata.cached_files[-1].get(copy.path, {}).get("uid"))
 
 
 def _check_whole(copy: Any) -> None:
@@ -152,8 +147,10 @@ def _check_whole(copy: Any) -> None:
         why = "it was left unfinished"
     elif "a" in copy.mode:
         why = "a cache would put its own copy in place of what others have written"
-    elif _was_fetched_since_open(copy):
-        why = "the cache fetched the old file over it meanwhile"
+    elif not _wrappers.shared_copy_of(copy.fn):
+        why = "other users of this cache may have changed its local copy"
+    elif not copy.fh.closed and _callers.call_of(WriteCachedTransaction.complete):
+        why = "it is still open at the end of its transaction"
     elif many and any(file.compression for file in many.f_locals["self"]):
         why = "`open_files` does not compress what it writes through a cache"
     else:

@@ -6,6 +6,7 @@ on a shared object, which `Transaction.filesystem` does without.
 
 from __future__ import annotations
 
+import asyncio
 import atexit
 import contextvars
 import functools
@@ -21,7 +22,7 @@ import fsspec.transaction
 from fsspec import AbstractFileSystem
 from fsspec.config import apply_config
 
-from . import _callers, _native, _open_blocks, errors
+from . import _callers, _late_work, _native, _open_blocks, _parquet, _wrappers, errors
 from ._backend import Backend
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
@@ -71,6 +72,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
             self.check_attended()
             raise errors._of("invalid", "transactions do not nest")
         self._beginners = _callers.Beginners()
+        self._older_threads = _late_work.threads()
         self.identity: str = self.fs._identity
         self.txn: Transaction = self.fs.client.transaction()
         self._must_leave = self.is_open = True
@@ -85,10 +87,16 @@ class _RealTransaction(fsspec.transaction.Transaction):
                 return self.abandon()
             raise errors._of("invalid", "no transaction is open")
         fs, earlier = self.fs, self.fs._failure
+        if not commit:
+            self._fail()
+            return self.txn.abort()
         self._leave()
-        self.txn.commit() if commit else self.txn.abort()
-        if commit:
-            self.failed, fs._failure = False, earlier
+        try:
+            self.txn.commit()
+        except BaseException:
+            _late_work.mark(self._older_threads, self.identity, fs._label)
+            raise
+        self.failed, fs._failure = False, earlier
 
     def check_attended(self) -> None:
         """Ctrl-C can skip `end_transaction`, or a wrapper's `__exit__`. Then nothing would commit later writes."""
@@ -99,9 +107,17 @@ class _RealTransaction(fsspec.transaction.Transaction):
 
     def abandon(self) -> None:
         if self._must_leave and not self.awaits_block:
-            self._leave()
+            self._fail()
         if self.failed:
             self.txn.abort()
+
+    def _fail(self) -> None:
+        try:
+            # First, since others' changes are refused only while the block is open.
+            if self.fs:
+                _late_work.mark(self._older_threads, self.identity, self.fs._label)
+        finally:
+            self._leave()
 
     def _leave(self) -> None:
         """After an interrupt it can be done again."""
@@ -137,6 +153,15 @@ class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
     """
 
     def __call__(cls, *args: Any, **options: Any) -> Any:
+        _wrappers.adopt_calling_caches()
+        filesystem = cls._instance_for(*args, **options)
+        if _parquet.is_for_one_read() and not filesystem._files._in_transaction:
+            return filesystem._files._consistent().filesystem()
+        # On an event loop, each task's context says what it belongs to.
+        filesystem._asked_for_by = None if asyncio._get_running_loop() else weakref.ref(_late_work.current())
+        return filesystem
+
+    def _instance_for(cls, *args: Any, **options: Any) -> Any:
         options = apply_config(cls, dict(zip(["cluster", "timeout", "join", "at"], args), **options))
         file = cluster_file(options.get("cluster"))
         if options.get("cluster") is not None:
@@ -181,13 +206,15 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
         self._made_within: _RealTransaction | None = None
         self._stands_apart = not join
         self._failure: _Failure | None = None
+        self._asked_for_by: weakref.ref[object] | None = None
+        self._label = object()
 
     @property
     def _files(self) -> Files:
         return self._snapshot or self._current_transaction() or self.client
 
     @property
-    def _files_to_change(self) -> Files:
+    def _files_for_this_work(self) -> Files:
         """Python does not record who gave a thread its work, so that may belong to another thread's transaction.
 
         To commit it would break that transaction, and to join would lose a bystander's saved files at an abort.
@@ -206,7 +233,22 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
                 'for new work, call fsspec.filesystem("pactfs") again'
             )
             raise errors._of("invalid", message)
+        if self._is_late_work(files):
+            message = (
+                "an fsspec transaction failed while this work was under way or queued, so it may be left of that; "
+                "submit it again, or use join=False for work that belongs to no transaction"
+            )
+            raise errors._of("invalid", message)
         return files
+
+    def _is_late_work(self, files: Files) -> bool:
+        if files is not self.client:
+            # It must not slip into a retry.
+            return not _begun_for(self._identity) and _late_work.runs_marked_item(self._label)
+        if self._stands_apart:
+            return False
+        asker = self._asked_for_by and self._asked_for_by()
+        return _late_work.is_marked(asker, self._identity) or _late_work.runs_marked_item(self._identity)
 
     def _current_transaction(self) -> Transaction | None:
         # Either may end at any moment, on another thread.

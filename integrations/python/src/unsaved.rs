@@ -36,11 +36,20 @@ pub fn note_unsaved(key: usize, message: String) {
 }
 
 /// Unless it `is_lost`, it has been saved or the program knows that it has not. Only the first call counts.
+/// Returns the message of a loss.
 #[pyfunction]
-pub fn note_ended(key: usize, is_lost: bool) {
+pub fn note_ended(key: usize, is_lost: bool) -> Option<String> {
     let mut unsaved = unsaved();
-    let message = unsaved.open.remove(&key);
-    unsaved.lost.extend(message.filter(|_| is_lost));
+    let message = unsaved.open.remove(&key).filter(|_| is_lost);
+    unsaved.lost.extend(message.clone());
+    message
+}
+
+/// What to print if the process ended now.
+#[pyfunction]
+pub fn exit_report() -> String {
+    let unsaved = unsaved();
+    unsaved.lost.iter().chain(unsaved.open.values()).map(|it| format!("pactfs: {it}\n")).collect()
 }
 
 /// What has been lost since the last call. The caller must tell the program.
@@ -64,9 +73,7 @@ pub fn watch_exit() -> PyResult<()> {
 }
 
 extern "C" fn fail_if_unsaved(status: c_int, _: *mut c_void) {
-    let unsaved = unsaved();
-    let report: String = unsaved.lost.iter().chain(unsaved.open.values()).map(|it| format!("pactfs: {it}\n")).collect();
-    drop(unsaved);
+    let report = exit_report();
     if status == 0 && !report.is_empty() {
         let _ = std::io::stderr().write_all(report.as_bytes());
         // glibc goes on with the remaining exit functions, and ends with this status.

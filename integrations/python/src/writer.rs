@@ -58,6 +58,14 @@ impl Writer {
         })
     }
 
+    /// The writer's transaction, for reads that must still hold when it commits.
+    fn files(&self, py: Python) -> PyResult<Files> {
+        let files = self.0.call(py, |state| async move {
+            Ok(pactfs_client::Files::beneath(&state.lock().await.as_ref().ok_or_else(failed)?.change))
+        });
+        files.map(Files::new)
+    }
+
     fn truncate(&self, py: Python, size: u64) -> PyResult<()> {
         self.continue_with(py, |mut file| async move {
             file.end_stream().await?;
@@ -81,11 +89,14 @@ impl Writer {
     {
         self.0.call(py, |state| async move {
             let mut state = state.lock().await;
-            let failed = || Error::invalid("an earlier write to this file failed, so none of it was kept");
             *state = work(state.take().ok_or_else(failed)?).await?;
             Ok(())
         })
     }
+}
+
+fn failed() -> Error {
+    Error::invalid("an earlier write to this file failed, so none of it was kept")
 }
 
 impl Unfinished {

@@ -231,15 +231,12 @@ def test_a_checked_cache_does_not_give_a_file_that_was_never_closed(spec, path, 
     assert read(cache, path) == b"old"
 
 
-def test_a_write_fails_if_a_read_has_fetched_the_old_file_over_it(spec, path, tmp_path):
+def test_a_read_does_not_fetch_the_old_file_over_a_write(client, spec, path, tmp_path):
     cache = checked(spec, tmp_path)
-    read(cache, path)
-    with pytest.raises(errors.Invalid, match="meanwhile"), cache.open(path, "wb") as file:
-        read(cache, path)
-        file.write(b"new")
     with cache.open(path, "wb") as file:
+        assert read(cache, path) == b"old"
         file.write(b"new")
-    assert read(cache, path) == b"new"
+    assert client.read(path) == read(cache, path) == b"new"
 
 
 @pytest.mark.parametrize("cache", ["", "simplecache::"])
@@ -256,3 +253,33 @@ def test_a_cache_that_is_given_its_target_as_an_option_does_not_append(client, p
     with pytest.raises(errors.Invalid), fsspec.open_files([f"filecache://{path}"], "ab", target_protocol="pactfs"):
         pass
     assert client.read(path) == b"old"
+
+
+def open_one(url):
+    return fsspec.open(url, "wb")
+
+
+@contextlib.contextmanager
+def open_among_many(url):
+    with fsspec.open_files([url], "wb", expand=False) as [file]:
+        yield file
+
+
+@KINDS
+@pytest.mark.parametrize("opener", [open_one, open_among_many])
+def test_two_writers_of_one_path_each_store_their_own_bytes(client, path, kind, opener):
+    url = f"{kind}::pactfs://{path}"
+    with opener(url) as first:
+        with opener(url) as second:
+            second.write(b"the second's")
+            first.write(b"first")
+        assert client.read(path) == b"the second's"
+    assert client.read(path) == read_url(url) == b"first"
+
+
+@KINDS
+def test_a_file_can_be_read_while_it_is_rewritten(client, path, kind):
+    url = f"{kind}::pactfs://{path}"
+    with fsspec.open(url) as old, fsspec.open(url, "wb") as new:
+        new.write(old.read().upper())
+    assert client.read(path) == read_url(url) == b"OLD"

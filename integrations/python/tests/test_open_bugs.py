@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import fsspec
 import pandas
@@ -46,13 +46,14 @@ def test_a_write_is_saved_after_its_own_function_has_caught_an_interrupt(client,
 
 
 @open_bug("queued-url-outlives-failed-transaction")
-def test_a_url_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home):
+def test_a_url_that_a_failed_block_left_in_an_older_pool_of_multiprocessings_is_refused(client, spec, home):
     ended = threading.Event()
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPool(1) as pool:
         with contextlib.suppress(ZeroDivisionError), spec.transaction:
-            pool.submit(lambda: ended.wait(PATIENCE_S) and pandas.Series([1]).to_csv(f"pactfs://{home}/late"))
+            late = pool.apply_async(lambda: ended.wait(PATIENCE_S) and pandas.Series([1]).to_csv(f"pactfs://{home}/f"))
             1 / 0
         ended.set()
+        late.wait(PATIENCE_S)
     assert client.listdir(home) == []
 
 
@@ -66,10 +67,12 @@ os._exit(0)"""
 
 
 @open_bug("read-parquet-mixes-two-versions")
-def test_pyarrow_reads_one_version_of_a_file_that_is_replaced(client, spec, home):
+def test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version(client, spec, home):
     tables = [{"tumour": [1], "normal": [2]}, {"normal": [20], "tumour": [10]}]
     client.put(f"{home}/f", pandas.DataFrame(tables[0]).to_parquet())
-    dataset = pyarrow.dataset.dataset(f"{home}/f", filesystem=spec)
+    arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(spec))
+    dataset = pyarrow.dataset.dataset(f"{home}/f", filesystem=arrow)
     next(dataset.get_fragments()).ensure_complete_metadata()
     client.put(f"{home}/f", pandas.DataFrame(tables[1]).to_parquet())
+    pyarrow.dataset.dataset(f"{home}/f", filesystem=arrow).to_table()
     assert dataset.to_table().to_pydict() in tables

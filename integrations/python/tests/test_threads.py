@@ -196,3 +196,74 @@ def test_work_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home):
         spec.touch(f"{home}/own")
         pool.submit(fsspec.filesystem("pactfs").touch, f"{home}/new").result()
     assert client.listdir(home) == ["new", "own"]
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+@pytest.mark.parametrize("threads", [1, 4])
+def test_a_url_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home, threads, is_older):
+    ended = threading.Event()
+
+    def write(name):
+        ended.wait(PATIENCE_S)
+        FRAME.to_csv(f"pactfs://{home}/{name}")
+
+    with ThreadPoolExecutor(threads) as pool:
+        if is_older:
+            list(pool.map(threading.Barrier(threads).wait, [PATIENCE_S] * threads))
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            late = [pool.submit(write, number) for number in range(3)]
+            1 / 0
+        new = pool.submit(write, "new")
+        ended.set()
+    assert client.listdir(home) == ["new"] and not new.exception()
+    assert all(isinstance(each.exception(), errors.Invalid) for each in late)
+
+
+def test_such_work_is_refused_on_pyarrows_threads_too(client, spec, home):
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            pool.submit(ended.wait, PATIENCE_S)
+            late = pool.submit(FRAME.to_parquet, f"pactfs://{home}/set", partition_cols=["chromosome"])
+            1 / 0
+        ended.set()
+    assert late.exception() and client.listdir(home) == []
+
+
+def test_such_work_does_not_join_a_retry(client, spec, home):
+    retrying = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            pool.submit(lambda: retrying.wait(PATIENCE_S) and spec.touch(f"{home}/late"))
+            1 / 0
+        with spec.transaction:
+            retrying.set()
+            pool.submit(spec.touch, f"{home}/retried").result()
+    assert client.listdir(home) == ["retried"]
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_pools_tasks_may_each_have_a_transaction_that_fails(client, home, threads):
+    def task(number):
+        with contextlib.suppress(ZeroDivisionError), fsspec.filesystem("pactfs").transaction:
+            FRAME.to_csv(f"pactfs://{home}/{number}")
+            1 / (number % 2)
+
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(task, range(10)))
+    assert client.listdir(home) == list("13579")
+
+
+def test_a_url_on_a_thread_that_a_failed_block_started_is_refused(client, spec, home):
+    def write():
+        ended.wait(PATIENCE_S)
+        with contextlib.suppress(errors.Invalid):
+            FRAME.to_csv(f"pactfs://{home}/late")
+
+    ended, thread = threading.Event(), threading.Thread(target=write)
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        thread.start()
+        1 / 0
+    ended.set()
+    thread.join(PATIENCE_S)
+    assert client.listdir(home) == []

@@ -44,6 +44,14 @@ impl Change {
         if let (Backend::Owned(owner, _), true) = (&self.backend, self.alone) { Some(owner.driver.id) } else { None }
     }
 
+    /// Its transaction, without the power to commit it.
+    pub(super) fn transaction(&self) -> Backend {
+        match &self.backend {
+            Backend::Owned(owner, _) => Backend::Owned(owner.clone(), Power::Work),
+            other => other.clone(),
+        }
+    }
+
     /// Adds an operation that brings no bytes.
     pub fn push(&mut self, op: Op) {
         self.step.ops.push(op);

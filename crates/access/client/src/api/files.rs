@@ -36,6 +36,11 @@ impl Files {
         Self(Backend::Joined(Participant::new(socket.as_ref())))
     }
 
+    /// The filesystem as the transaction of `change` sees it. That commits only if what is read here still holds.
+    pub fn beneath(change: &Change) -> Self {
+        Self(change.transaction())
+    }
+
     /// Joins the transaction that this process was started under, if there is one.
     pub fn join_from_env() -> Option<Self> {
         std::env::var_os(TRANSACTION_VARIABLE).filter(|socket| !socket.is_empty()).map(Self::join)

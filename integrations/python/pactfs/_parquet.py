@@ -1,0 +1,58 @@
+"""pyarrow opens a Parquet file once for its footer and again, on another thread, for the pages that the footer locates.
+
+Both must be of one version. A call that is given a URL reads at one snapshot. Otherwise only pyarrow's handler ties the
+two opens together, and a read of pages fails if the file has changed since that handler read its footer.
+"""
+
+from __future__ import annotations
+
+import itertools
+from typing import cast
+
+from . import _callers, _io, errors
+
+_WHOLE_READS = {("pandas.io.parquet", "read_parquet"), ("pyarrow.parquet.core", "read_table")}
+_MAGIC = (b"PAR1", b"PARE")
+
+
+def is_for_one_read() -> bool:
+    """Whether the filesystem that is being made will serve a single call that only reads."""
+    for frame in _callers.frames():
+        module = str(frame.f_globals.get("__name__"))
+        if (module, frame.f_code.co_name) in _WHOLE_READS:
+            return True
+        # A wrapper, or anybody else, might keep it.
+        if not module.startswith(("fsspec.core", "fsspec.registry", "pandas.", "pyarrow.")):
+            break
+    return False
+
+
+def footers_of_caller() -> dict[str, str] | None:
+    """If a handler of pyarrow's is opening a file, the version of each path's footer that it last read."""
+    for frame in itertools.islice(_callers.frames(), 4):
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pyarrow.fs", "open_input_file"):
+            return cast("dict[str, str]", vars(frame.f_locals["self"]).setdefault("_pactfs_footers", {}))
+    return None
+
+
+class Reader(_io._Reader):
+    """Its first read shows what it was opened for: a footer ends the file, and pages neither begin nor end it."""
+
+    raw: _io.Transactional
+
+    def __init__(self, raw: _io.Transactional, footers: dict[str, str]) -> None:
+        raw.is_buffered = True
+        super().__init__(raw, _io.BUFFER_BYTES)
+        self._footers, self._is_checked = footers, False
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        if self._is_checked or size is None or size <= 0:
+            return super().read(size)
+        start, data, path = self.tell(), super().read(size), self.raw.name
+        if (data.endswith(_MAGIC) or path in self._footers) and start + size == self.size:
+            if data.endswith(_MAGIC):
+                self._footers[path] = self.raw.content_version()
+        elif start > 0 and path in self._footers and self._footers[path] != self.raw.content_version():
+            raise errors._of("conflict", f"{path} has changed since pyarrow read its footer; open the dataset again")
+        self._is_checked = True
+        return data

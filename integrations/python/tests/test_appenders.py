@@ -1,0 +1,31 @@
+"""An appender that takes back its own bytes must not take anybody else's."""
+
+import pytest
+
+from pactfs import errors
+
+
+@pytest.mark.parametrize("buffering", [0, -1])
+@pytest.mark.parametrize("old", [None, b"old "])
+@pytest.mark.parametrize("rival", ["before", "after", None])
+def test_a_truncation_cuts_off_no_other_append(client, home, rival, old, buffering):
+    path = f"{home}/log"
+    if old:
+        client.put(path, old)
+
+    def append_and_take_back():
+        with client.open(path, "ab", buffering=buffering) as file:
+            file.write(b"mine ")
+            end = file.tell()
+            file.write(b"a mistake ")
+            if rival == "before":
+                client.append(path, b"theirs")
+            file.truncate(end)
+            if rival == "after":
+                client.append(path, b"theirs")
+
+    if rival:
+        pytest.raises(errors.Conflict, append_and_take_back)
+    else:
+        append_and_take_back()
+    assert client.read(path) == (old or b"") + (b"theirs" if rival else b"mine ")

@@ -1,0 +1,59 @@
+"""pyarrow opens a Parquet file once for its footer, and again for its pages."""
+
+import fsspec
+import pandas
+import pyarrow.dataset
+import pyarrow.fs
+import pyarrow.parquet
+import pytest
+
+from pactfs import errors
+
+OLD, NEW = {"tumour": [1], "normal": [2]}, {"normal": [20], "tumour": [10]}
+
+
+@pytest.fixture
+def path(client, home):
+    client.put(f"{home}/f", pandas.DataFrame(OLD).to_parquet())
+    return f"{home}/f"
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda path: pandas.read_parquet(f"pactfs://{path}").to_dict("list"),
+        lambda path: pandas.read_parquet(f"pactfs://{path[:-2]}").to_dict("list"),
+        lambda path: pandas.read_parquet(f"pactfs://{path}", storage_options={"timeout": 60}).to_dict("list"),
+        lambda path: pyarrow.parquet.read_table(f"fsspec+pactfs://{path}").to_pydict(),
+    ],
+)
+def test_a_read_by_url_is_of_one_moment(client, path, read, monkeypatch):
+    def open_and_replace(*arguments):
+        file = open_file(*arguments)
+        client.put(path, new)
+        return file
+
+    open_file, new = pyarrow.fs.FSSpecHandler.open_input_file, pandas.DataFrame(NEW).to_parquet()
+    monkeypatch.setattr(pyarrow.fs.FSSpecHandler, "open_input_file", open_and_replace)
+    assert read(path) == OLD
+    assert read(path) == NEW
+
+
+def test_pages_are_not_read_by_another_versions_footer(client, path):
+    dataset = pyarrow.dataset.dataset(path, filesystem=fsspec.filesystem("pactfs"))
+    next(dataset.get_fragments()).ensure_complete_metadata()
+    client.chmod(path, 0o600)
+    assert dataset.to_table().to_pydict() == OLD
+    client.put(path, pandas.DataFrame(NEW).to_parquet())
+    for _ in range(2):
+        with pytest.raises(errors.Conflict, match="footer"):
+            dataset.to_table()
+
+
+def test_one_filesystem_of_pyarrows_reads_each_new_version(client, path):
+    arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fsspec.filesystem("pactfs")))
+    for table in OLD, NEW, OLD:
+        client.put(path, data := pandas.DataFrame(table).to_parquet())
+        assert arrow.open_input_file(path).read(4) == b"PAR1"
+        assert arrow.open_input_file(path).read() == data
+        assert pyarrow.parquet.read_table(path, filesystem=arrow).to_pydict() == table

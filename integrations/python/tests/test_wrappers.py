@@ -1,0 +1,64 @@
+"""The transactions of fsspec's wrappers do not reach the filesystem beneath them."""
+
+import contextlib
+
+import fsspec
+import pytest
+
+from pactfs import errors
+
+
+def write(wrapper, path):
+    with wrapper.open(path, "wb") as file:
+        file.write(b"new")
+
+
+CHANGES = {
+    "open": write,
+    "pipe": lambda wrapper, path: wrapper.pipe(path, b"new"),
+    "touch": lambda wrapper, path: wrapper.touch(path),
+    "rm": lambda wrapper, path: wrapper.rm(path),
+    "mv": lambda wrapper, path: wrapper.mv(path, f"{path}.moved"),
+}
+
+
+def wrap(kind, home):
+    """A wrapper, and what it calls the folder `home`."""
+    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
+    if kind == "dir":
+        return fsspec.filesystem(kind, fs=spec, path=home, skip_instance_cache=True), ""
+    return fsspec.filesystem(kind, fs=spec, skip_instance_cache=True), f"{home}/"
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("kind", ["dir", "filecache", "simplecache", "blockcache"])
+def test_a_wrappers_failed_transaction_changes_nothing(client, home, kind, change):
+    client.put(f"{home}/f", b"old")
+    wrapper, top = wrap(kind, home)
+    with pytest.raises((ZeroDivisionError, errors.Invalid)), wrapper.transaction:
+        CHANGES[change](wrapper, f"{top}f")
+        1 / 0
+    assert client.listdir(home) == ["f"] and client.read(f"{home}/f") == b"old"
+    with wrapper.fs.transaction:
+        write(wrapper, f"{top}f")
+    assert client.read(f"{home}/f") == b"new"
+
+
+@pytest.mark.parametrize("fails", [True, False])
+def test_simplecache_uploads_a_transactions_files_at_once(client, home, fails):
+    client.mkdir(f"{home}/folder")
+    cache, top = wrap("simplecache", home)
+    with pytest.raises(OSError) if fails else contextlib.nullcontext(), cache.transaction:
+        cache.pipe(f"{top}a", b"replaced")
+        write(cache, f"{top}a")
+        write(cache, f"{top}folder" if fails else f"{top}b")
+    write(cache, f"{top}later")
+    assert client.listdir(home) == ["a", "b"] * (not fails) + ["folder", "later"]
+    assert fails or client.read(f"{home}/a") == b"new"
+
+
+def test_simplecaches_transaction_refuses_a_file_that_is_still_open(client, home):
+    cache, top = wrap("simplecache", home)
+    with pytest.raises(errors.Invalid, match="still open"), cache.transaction:
+        cache.open(f"{top}a", "wb").write(b"half")
+    assert client.listdir(home) == []
