@@ -494,7 +494,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
-| [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decodes somebody else's coded file (open) |
+| [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decoded somebody else's coded file |
 | [readers-mapping-keeps-an-idle-lease](readers-mapping-keeps-an-idle-lease.md) | A reader's mapping kept an idle writer's lease |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
 | [readv-writes-outside-its-buffers](readv-writes-outside-its-buffers.md) | The mount wrote outside the buffers of a `readv` that overwrote its own vector |
