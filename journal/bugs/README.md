@@ -210,7 +210,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [forget-passes-unmounted-disk](forget-passes-unmounted-disk.md) | `forget` let go of a datanode whose unmounted disk had a block's last copy |
 | [forked-child-reads-old-bytes-under-its-lock](forked-child-reads-old-bytes-under-its-lock.md) | A child read old bytes under its `fcntl` lock |
 | [freed-account-brings-leftovers](freed-account-brings-leftovers.md) | A task account that the operator had freed brought its last owner's things, or had two owners |
-| [fsck-calls-sound-blocks-missing](fsck-calls-sound-blocks-missing.md) | `fsck` calls new blocks missing if their datanodes return while it counts (open) |
+| [fsck-calls-sound-blocks-missing](fsck-calls-sound-blocks-missing.md) | `fsck` called new blocks missing if their datanodes returned while it counted |
 | [fsck-destroys-the-only-good-chunk](fsck-destroys-the-only-good-chunk.md) | `fsck` turned a readable file into a lost one |
 | [fsck-forgets-corrupt-copies](fsck-forgets-corrupt-copies.md) | `fsck`, run again and again, kept corrupt copies from being replaced |
 | [fsck-hangs-on-hung-disk](fsck-hangs-on-hung-disk.md) | `fsck` never ended while a datanode's disk hung |

@@ -152,9 +152,11 @@ impl Checker {
 
     /// Returns the number of files.
     async fn check_all(self: &Arc<Self>, progress: &watch::Sender<Fsck>) -> u64 {
-        let read = self.await_reading(progress, |name| self.inventories.start_reading(name)).await;
-        self.count_copies(&read, progress).await;
-        let damaged = self.check_extents(Arc::new(read.clone()), progress).await;
+        let count = |read| async move {
+            self.count_copies(&read, progress).await;
+            self.check_extents(Arc::new(read), progress).await
+        };
+        let (read, damaged) = self.read_and_count(progress, |name| self.inventories.start_reading(name), count).await;
         if progress.borrow().corrupt_copies > 0 {
             self.await_discards(&read).await;
             // The last of them may not be decided yet.
@@ -170,15 +172,37 @@ impl Checker {
         while !tree.is_done() {
             let this = self.clone();
             let (files, rest) = self.read_rows(move || (this.choose_wave(&mut tree), tree)).await;
-            let read = self.await_reading(progress, |_| ()).await;
-            let (this, figures) = (self.clone(), progress.clone());
-            let found = self.read_rows(move || this.count_wave(files, &read, &figures)).await;
+            let count = |read| {
+                let (this, files, figures) = (self.clone(), files.clone(), progress.clone());
+                self.read_rows(move || this.count_wave(files, &read, &figures))
+            };
+            let (_, found) = self.read_and_count(progress, |_| (), count).await;
             damaged.extend(found.into_iter().take(DAMAGED_FILES_MAX + 1 - damaged.len()));
             tree = rest;
         }
         progress.send_modify(|figures| figures.has_more_damaged_files = damaged.len() > DAMAGED_FILES_MAX);
         list_damaged(damaged.into_iter(), progress);
         tree.files
+    }
+
+    /// Returns the datanodes that were read, and what `count` makes of them. One that comes up during the count may be given
+    /// new blocks, which would pass for missing. So it is read too, and the count is made again: at most once for each datanode.
+    async fn read_and_count<F: Future>(
+        &self,
+        progress: &watch::Sender<Fsck>,
+        begin: impl Fn(NodeName),
+        count: impl Fn(BTreeSet<NodeName>) -> F,
+    ) -> (BTreeSet<NodeName>, F::Output) {
+        let (mut started, mut read) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            read.extend(self.await_reading(progress, &mut started, &begin).await);
+            let uncounted = progress.borrow().clone();
+            let found = count(read.clone()).await;
+            if self.registry.read().all().all(|it| read.contains(&it.name) || !can_be_read(it)) {
+                return (read, found);
+            }
+            progress.send_replace(uncounted);
+        }
     }
 
     fn choose_wave(&self, tree: &mut TreeWalk) -> Vec<(String, Vec<BlockId>)> {
@@ -310,14 +334,17 @@ impl Checker {
         list_damaged(search.paths(), progress);
     }
 
-    /// Calls `begin` once for each live datanode. Returns those that are live at the end, less those whose disks hang.
-    async fn await_reading(&self, progress: &watch::Sender<Fsck>, begin: impl Fn(NodeName)) -> BTreeSet<NodeName> {
-        let mut started = BTreeSet::new();
+    /// Calls `begin` for each live datanode that has not `started`. Returns those that are live at the end, less those whose disks hang.
+    async fn await_reading(
+        &self,
+        progress: &watch::Sender<Fsck>,
+        started: &mut BTreeSet<NodeName>,
+        begin: impl Fn(NodeName),
+    ) -> BTreeSet<NodeName> {
         loop {
             {
                 let registry = self.registry.read();
-                let hangs = |it: &Datanode| it.hangs() || it.gauges.vitals.checking_for > READ_TIME_MAX;
-                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| it.is_live() && !hangs(it));
+                let (live, down): (Vec<&Datanode>, _) = registry.all().partition(|it| can_be_read(it));
                 for datanode in live.iter().filter(|datanode| started.insert(datanode.name)) {
                     begin(datanode.name);
                 }
@@ -339,6 +366,10 @@ impl Checker {
             self.context.host.sleep(self.context.config.tick / LOOKS_PER_TICK).await;
         }
     }
+}
+
+fn can_be_read(datanode: &Datanode) -> bool {
+    datanode.is_live() && !datanode.hangs() && datanode.gauges.vitals.checking_for <= READ_TIME_MAX
 }
 
 /// Rests for as long as the work took. So a walk has the namenode's disk for half the time at most, and slows when that is busy.

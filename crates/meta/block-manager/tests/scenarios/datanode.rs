@@ -37,6 +37,8 @@ pub struct Datanode {
     pub unfinished: Vec<(BlockId, u32)>,
     pub left_behind: Vec<BlockId>,
     pub is_full: bool,
+    /// It reaches the coordinator, and no other datanode.
+    pub is_cut_off: bool,
     pub disk_bytes: u64,
 }
 
@@ -55,6 +57,7 @@ impl Datanode {
             unfinished: Vec::new(),
             left_behind: Vec::new(),
             is_full: false,
+            is_cut_off: false,
             disk_bytes: DISK_BYTES,
         }
     }

@@ -82,3 +82,27 @@ async fn fsck_gives_a_copy_that_failed_only_once_its_good_name_back() {
     let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
     assert_eq!(found.missing, []);
 }
+
+#[tokio::test]
+async fn fsck_reads_the_datanodes_that_return_while_it_counts() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.config.fetches_max = 0;
+    rig.fail_over();
+    rig.rounds(3).await;
+    rig.committed_blocks(400, "a b").await;
+    rig.stop("c").await;
+    rig.stop("d").await;
+    rig.ask_again(&mut Request::Fsck { id: 1 });
+    for reader in ["a", "b"] {
+        while rig.report(reader).await.check.is_none_or(|check| check.through.is_some()) {
+            rig.pause().await;
+        }
+    }
+    rig.rounds(5).await;
+    ["c", "d"].into_iter().for_each(|datanode| rig.restart(datanode));
+    rig.rounds(3).await;
+    rig.committed_block("c d").await;
+    let Response::Fsck(found) = rig.ask_until(Request::Fsck { id: 1 }).await else { panic!() };
+    assert_eq!((found.missing_blocks, found.damaged_files), (0, vec![]));
+    assert!((400..=401).contains(&found.blocks), "{} were counted", found.blocks);
+}

@@ -229,11 +229,15 @@ impl Rig {
 
     /// The change reaches the block only by deferred work.
     pub fn commit_copies(&mut self, block: BlockId, copies: u8) {
+        let change = AttributeChange { copies: Some(copies), ..AttributeChange::default() };
+        self.run(Op::SetAttributes { path: format!("/{block}").parse().unwrap(), change });
+    }
+
+    pub fn run(&mut self, op: Op) {
         let txn = self.store_block("").txn;
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
         let mut transaction = Transaction::new(txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
-        let change = AttributeChange { copies: Some(copies), ..AttributeChange::default() };
-        transaction.run(&[Op::SetAttributes { path: format!("/{block}").parse().unwrap(), change }]).unwrap();
+        transaction.run(&[op]).unwrap();
         self.log.write(Some(txn), |draft| draft.commit(&transaction, &[])).unwrap();
     }
 
@@ -271,7 +275,7 @@ impl Rig {
         for fetch in &orders.fetch {
             let sources = fetch.sources[0].addrs.iter().map(|addr| &self.datanodes[addr]);
             let good = sources.filter(|it| it.running.is_some()).fold(0, |good, it| good | it.good_chunks(fetch.block));
-            if good == ALL_CHUNKS {
+            if good == ALL_CHUNKS && !self.datanodes[datanode].is_cut_off {
                 self.datanode(datanode).fetch(fetch.block);
                 self.fetched.push(fetch.block);
             } else {
