@@ -539,7 +539,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
 | [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
-| [repair-insists-on-unreachable-rack](repair-insists-on-unreachable-rack.md) | Repair keeps choosing a rack that cannot reach the source (open) |
+| [repair-insists-on-unreachable-rack](repair-insists-on-unreachable-rack.md) | Repair kept choosing a rack that could not reach the source |
 | [repair-waits-a-heartbeat-between-fetches](repair-waits-a-heartbeat-between-fetches.md) | Repair was too slow for the simulator's limit, from seed 7307277 |
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |

@@ -221,12 +221,17 @@ impl Copier {
                     && block.fragments.iter().all(|fragment| fragment.datanode != it.name)
                     && !fetches.targets(id).contains(&it.name)
             };
+            let far_enough = nearest.map_or(lack, |nearest| nearest.max(lack));
+            let strikes_max = fetches.failed.fewest_strikes(id, registry.takers(), |it| suits(it, (far_enough, true)));
+            let suits = |it: &Datanode, least| {
+                suits(it, least) && strikes_max.is_none_or(|most| fetches.failed.strikes(id, it.site) <= most)
+            };
             // Once the block is spread as it must be, any other machine comes before a reserve.
             let is_spread = Breadth::of(&sites).lack(goal).is_none();
             let sparing = Distance::FARTHEST_FIRST.into_iter().take(1 + usize::from(is_spread)).map(|it| (it, false));
             let Some(least) = sparing
                 .chain(Distance::FARTHEST_FIRST.map(|least| (least, true)))
-                .filter(|&(least, _)| least >= lack && nearest.is_none_or(|nearest| least >= nearest))
+                .filter(|&(least, _)| least >= far_enough)
                 .find(|&least| draw(registry.takers(), |it| suits(it, least), rng).is_some())
             else {
                 break;
@@ -322,9 +327,13 @@ impl Copier {
 
     /// Ends, or prolongs, the fetches of which a report tells.
     pub fn note_news(&self, name: NodeName, news: &News) {
+        let registry = self.registry.read();
         let (mut fetches, now) = (self.fetches.lock(), self.context.host.now());
-        news.unfetched.iter().for_each(|&block| fetches.fail(block, name, now + self.context.config.fetch_retry));
-        news.stored.iter().for_each(|it| _ = fetches.end(it.copy.block, name));
+        if let Some(target) = registry.get(name) {
+            news.unfetched.iter().for_each(|&block| fetches.fail(block, target, now, &self.context.config));
+        }
+        drop(registry);
+        news.stored.iter().for_each(|it| fetches.succeed(it.copy.block, name));
         let renew = |it: &mut Source| {
             *it = self.source(name, it.ticket.claim.block, it.block_bytes, it.addrs.clone(), it.fragments.clone())
         };

@@ -13,6 +13,7 @@ use pactfs_types::{BlockId, NodeName};
 use smallvec::SmallVec;
 
 use crate::config::Config;
+use crate::failed_targets::FailedTargets;
 use crate::registry::{Datanode, DatanodeTable, Presence};
 
 const TICKET_AGE_MAX: Duration = Duration::from_millis(TICKET_LIFE_MS / 4);
@@ -29,6 +30,7 @@ pub struct Fetches {
     resting: BTreeMap<BlockId, Instant>,
     /// Blocks whose lone corrupt copy has been read again: when that was, and how long to wait before the next time.
     rereads: BTreeMap<BlockId, (Instant, Duration)>,
+    pub failed: FailedTargets,
 }
 
 /// One datanode's fetches.
@@ -181,10 +183,17 @@ impl Fetches {
         true
     }
 
-    pub fn fail(&mut self, block: BlockId, target: NodeName, retry: Instant) {
+    pub fn fail(&mut self, block: BlockId, target: &Datanode, now: Instant, config: &Config) {
+        if self.end(block, target.name) {
+            tracing::debug!(datanode = %target.name, %block, "a fetch failed");
+            self.resting.insert(block, now + config.fetch_retry);
+            self.failed.note(block, target.site, now);
+        }
+    }
+
+    pub fn succeed(&mut self, block: BlockId, target: NodeName) {
         if self.end(block, target) {
-            tracing::debug!(datanode = %target, %block, "a fetch failed");
-            self.resting.insert(block, retry);
+            self.failed.forget(block);
         }
     }
 
@@ -204,6 +213,7 @@ impl Fetches {
             expired.extend(overdue.map(|(&block, _)| (block, target)));
         }
         expired.into_iter().for_each(|(block, target)| _ = self.end(block, target));
+        self.failed.expire(now);
         self.resting.retain(|_, retry| *retry > now);
         self.rereads.retain(|_, (at, _)| now < *at + 2 * REREAD_GAP_MAX);
     }

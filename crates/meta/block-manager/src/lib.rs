@@ -27,7 +27,7 @@
 //! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
 //! | `takeovers`, `transactions`, `restore`, `rollback` | the ids that each reign leapt over; which transactions are open; how far a restore has got; noticing that the namenodes have been rolled back |
-//! | `relief`, `coding` | a wish to move a copy; making, proving and listing fragments |
+//! | `relief`, `failed_targets`, `coding` | a wish to move a copy; where repairs have failed; making, proving and listing fragments |
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
 //! | `uncommitted`, `streams`, `watches` | the blocks of open transactions, so that those are repaired too; those still being written; who waits for their ends |
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
@@ -46,6 +46,7 @@ mod context;
 mod conversion;
 mod copier;
 mod evacuation;
+mod failed_targets;
 mod fetches;
 mod forgetting;
 mod fsck;

@@ -99,6 +99,7 @@ impl NewsHandler {
             };
             self.context.sequence(&self.lister, record).await?;
         }
+        let registry = self.registry.read();
         let (mut jobs, now) = (self.planner.jobs(), self.context.host.now());
         for it in current {
             // A target that was to replace a corrupt fragment has found it good after all.
@@ -106,7 +107,7 @@ impl NewsHandler {
                 let kept = made.iter().map(|made| (CopyId { block: it.block, nonce: made.nonce }, made.datanode));
                 kept.filter(|&kept| jobs.was_rotten(kept)).for_each(|kept| _ = self.bad_copies.clear_rot(kept));
             }
-            jobs.note_progress(name, it, now, &self.context.config);
+            jobs.note_progress(&registry, name, it, now, &self.context.config);
         }
         news.stored.iter().filter(|it| it.fragment.is_some()).for_each(|it| jobs.note_stored(it.copy.block, name));
         Ok(())

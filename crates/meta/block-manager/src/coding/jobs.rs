@@ -12,6 +12,7 @@ use pactfs_types::{BlockId, NodeName};
 
 use crate::bad_copies::HeldCopy;
 use crate::config::Config;
+use crate::failed_targets::FailedTargets;
 use crate::registry::{Datanode, DatanodeTable};
 
 /// Each failure doubles a block's rest, up to this many times.
@@ -32,6 +33,7 @@ pub struct CodingJobs {
     loads: BTreeMap<NodeName, CodingLoad>,
     /// Until when each block is left alone, and how many of its orders have failed in a row.
     rests: BTreeMap<BlockId, (Instant, u32)>,
+    pub failed: FailedTargets,
 }
 
 struct CodingJob {
@@ -114,7 +116,14 @@ impl CodingJobs {
         self.running.get(&news.block).is_some_and(|job| (job.id, job.worker) == (news.id, Some(worker)))
     }
 
-    pub fn note_progress(&mut self, worker: NodeName, news: &CodingNews, now: Instant, config: &Config) {
+    pub fn note_progress(
+        &mut self,
+        registry: &DatanodeTable,
+        worker: NodeName,
+        news: &CodingNews,
+        now: Instant,
+        config: &Config,
+    ) {
         if !self.is_current(worker, news) {
             return;
         }
@@ -122,6 +131,7 @@ impl CodingJobs {
         match news.progress {
             CodingProgress::Running => self.set_deadline(block, now + config.fetch_timeout),
             CodingProgress::Made(_) => {
+                self.failed.forget(block);
                 self.release_worker(block);
                 self.set_deadline(block, now + config.silence_max);
                 self.end_if_done(block);
@@ -132,6 +142,8 @@ impl CodingJobs {
                 self.rests.insert(block, (now + config.fetch_retry, 0));
             }
             CodingProgress::Failed | CodingProgress::Disproved(_) => {
+                let targets = self.running[&block].awaited.iter().filter_map(|&(_, name)| registry.get(name));
+                targets.for_each(|target| self.failed.note(block, target.site, now));
                 self.end(block);
                 let failures = self.rests.get(&block).map_or(0, |&(_, failures)| failures);
                 let rest = config.fetch_retry * (1 << failures.min(REST_DOUBLINGS_MAX));
@@ -162,6 +174,7 @@ impl CodingJobs {
 
     pub fn expire(&mut self, registry: &DatanodeTable, now: Instant) {
         self.end_all(|job| job.deadline <= now || job.worker.is_some_and(|it| !registry.is(it, Datanode::is_live)));
+        self.failed.expire(now);
         self.rests.retain(|_, &mut (until, failures)| now < until + FAILURE_LIFE * failures.min(1));
     }
 

@@ -208,6 +208,13 @@ impl<'a> Plan<'a> {
                 && chosen.iter().all(|(_, other)| other.name != it.name)
                 && relief.is_none_or(|relief| relief.to.includes(registry, it))
         };
+        // A fragment that must be made is better a little crowded than where it cannot be sent.
+        let is_needed = !self.is_optional() && !holder.is_some_and(Datanode::stays);
+        let would_do = |it: &Datanode| is_needed && suits(it) && Crowding::at(it.site, others).is_bearable();
+        let strikes_max = self.jobs.failed.fewest_strikes(self.id, registry.takers(), would_do);
+        let suits = |it: &Datanode| {
+            suits(it) && strikes_max.is_none_or(|most| self.jobs.failed.strikes(self.id, it.site) <= most)
+        };
         let is_worth_it = |least: &Crowding| match present {
             _ if self.is_optional() => *least == Crowding::NONE,
             None => true,

@@ -106,3 +106,13 @@ async fn fsck_reads_the_datanodes_that_return_while_it_counts() {
     assert_eq!((found.missing_blocks, found.damaged_files), (0, vec![]));
     assert!((400..=401).contains(&found.blocks), "{} were counted", found.blocks);
 }
+
+#[tokio::test]
+async fn repair_does_without_a_rack_or_a_machine_that_cannot_reach_the_sources() {
+    for cut_off in ["x@t/x y@t/y", "x@s/x y@s/x"] {
+        let mut rig = Rig::start(&format!("a@r/h b@s/i c@s/i {cut_off}")).await;
+        ["x", "y"].into_iter().for_each(|datanode| rig.datanode(datanode).is_cut_off = true);
+        let block = rig.committed_block("a b").await;
+        rig.until("it has three copies", |rig| rig.is_whole(block, "a b c")).await;
+    }
+}
