@@ -148,7 +148,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
 | [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
-| [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalls on a file that only a snapshot holds, and does not name it (open) |
+| [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalled on a file that only a snapshot held, and did not name it |
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |

@@ -34,7 +34,7 @@
 //! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
 //! | `news`, `reports` | the dialogue with each datanode |
 //! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction`, `conversion` | the background passes |
-//! | `fsck`, `losses`, `forgetting`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
+//! | `fsck`, `losses`, `forgetting`, `keepers`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 
 mod admin;
 mod bad_copies;
@@ -52,6 +52,7 @@ mod forgetting;
 mod fsck;
 mod health;
 mod inventory;
+mod keepers;
 mod levelling;
 mod losses;
 mod maintenance;
@@ -110,6 +111,7 @@ use crate::evacuation::Evacuator;
 use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
 use crate::inventory::Inventories;
+use crate::keepers::KeeperFinder;
 use crate::levelling::Leveller;
 use crate::losses::LossFinder;
 use crate::maintenance::Maintainer;
@@ -201,7 +203,8 @@ impl BlockManager {
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
         let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &streams, &reclaimer);
         let awaited_work = Arc::new(parking_lot::Mutex::new(0..0));
-        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, awaited_work);
+        let keepers = KeeperFinder::new(&context);
+        let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, keepers, awaited_work);
         let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
         let host = &context.host;

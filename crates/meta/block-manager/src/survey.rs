@@ -23,7 +23,7 @@ use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::block_manager::{Horizon, Response, Survey};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{Error, NodeName};
+use pactfs_types::{BlockId, Error, NodeName};
 use parking_lot::Mutex;
 
 use crate::bad_copies::BadCopies;
@@ -31,6 +31,7 @@ use crate::coding::listing::crowded_blocks;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::forgetting::Forgetter;
+use crate::keepers::KeeperFinder;
 use crate::pass::{PAGES_PER_REQUEST, TopUp};
 use crate::receipts;
 use crate::registry::{Datanode, DatanodeTable, Leave, NarrowBlocks, Registry, SurveyMark};
@@ -44,6 +45,15 @@ const DEAD_NAMED_MAX: usize = 3;
 /// What is not safe yet.
 type Hazard = String;
 
+/// The same, with the block that keeps a datanode from being emptied. Its snapshots are sought outside the sequencer.
+struct DatanodeHazard(Hazard, Option<BlockId>);
+
+impl From<Hazard> for DatanodeHazard {
+    fn from(hazard: Hazard) -> Self {
+        Self(hazard, None)
+    }
+}
+
 pub struct Surveyor {
     pub context: Arc<Context>,
     pub registry: Arc<Registry>,
@@ -53,6 +63,7 @@ pub struct Surveyor {
     pub forgetter: Arc<Forgetter>,
     pub narrow: Arc<NarrowBlocks>,
     pub streams: Arc<Streams>,
+    pub keepers: Arc<KeeperFinder>,
     /// The items of deferred work from before the latest survey that may yet ask blocks for more copies.
     pub awaited_work: Arc<Mutex<Range<u64>>>,
 }
@@ -74,9 +85,12 @@ impl Surveyor {
         let (began, awaits_work) = (survey.began, only.is_none() && survey.horizon.is_none());
         let first_stage = move |this: &Self, draft: &mut Draft| {
             let work = if awaits_work { this.survey_deferred_work(draft, is_new) } else { Ok(()) };
-            this.survey_datanodes(draft.view(), only, began).and(work)
+            this.survey_datanodes(draft.view(), only, began).and(work.map_err(DatanodeHazard::from))
         };
         let datanodes = self.context.sequence(self, first_stage).await?;
+        let datanodes = datanodes.map_err(|DatanodeHazard(hazard, stuck)| {
+            hazard + &stuck.map(|block| self.keepers.describe(block)).unwrap_or_default()
+        });
         let horizon = survey.horizon.take();
         let outcome = datanodes.and_then(|()| {
             // First, so that a block which is finished meanwhile comes before the horizon.
@@ -110,13 +124,20 @@ impl Surveyor {
         require(items.is_empty(), || "changes of files' copies or coding have yet to reach their blocks".to_owned())
     }
 
-    fn survey_datanodes(&self, view: ReadView, only: Option<NodeName>, began: SurveyMark) -> Result<(), Hazard> {
+    fn survey_datanodes(
+        &self,
+        view: ReadView,
+        only: Option<NodeName>,
+        began: SurveyMark,
+    ) -> Result<(), DatanodeHazard> {
         let registry = self.registry.read();
         registry.all().find_map(Datanode::dispute).filter(|_| only.is_none()).map_or(Ok(()), Err)?;
         if let Some(Datanode { name, .. }) =
             registry.all().find(|it| only.is_none() && it.leave == Some(Leave::Granted))
         {
-            return Err(format!("{name} is in maintenance, and may be switched off at any moment; end that first"));
+            return Err(
+                format!("{name} is in maintenance, and may be switched off at any moment; end that first").into()
+            );
         }
         let surveyed = registry.all().filter(|datanode| only.is_none_or(|name| name == datanode.name));
         for datanode @ &Datanode { name, .. } in surveyed {
@@ -137,17 +158,19 @@ impl Surveyor {
                 let dead = registry.all().filter(|it| !it.stays() && !it.row.draining);
                 let dead = Vec::from_iter(dead.take(DEAD_NAMED_MAX).map(|datanode| &*datanode.name)).join(", ");
                 let place = confinement.words();
-                return Err(format!("the datanodes in service are {place}; start or forget the dead, such as {dead}"));
+                return Err(
+                    format!("the datanodes in service are {place}; start or forget the dead, such as {dead}").into()
+                );
             }
             if let Some(((copies, id), _)) = view.short_blocks(0..COPIES_MIN, None).next() {
                 if view.block(id).is_some_and(|block| block.is_coded()) {
-                    return Err(self.describe_short(id, copies));
+                    return Err(self.describe_short(id, copies).into());
                 }
                 let left = if copies == 0 { "no copy; see `pactfs fsck`" } else { "only one copy" };
-                return Err(format!("block {id} has {left}"));
+                return Err(format!("block {id} has {left}").into());
             }
             if let Some((copy, _)) = self.bad_copies.next_rotten(None) {
-                return Err(format!("block {} is corrupt; see `pactfs fsck`", copy.block));
+                return Err(format!("block {} is corrupt; see `pactfs fsck`", copy.block).into());
             }
         }
         Ok(())
@@ -166,19 +189,20 @@ impl Surveyor {
     }
 
     /// Why a datanode that is being emptied still has copies.
-    fn state_of_drain(&self, registry: &DatanodeTable, view: ReadView, name: NodeName) -> Hazard {
+    fn state_of_drain(&self, registry: &DatanodeTable, view: ReadView, name: NodeName) -> DatanodeHazard {
         let is_moving = registry.all().any(|datanode| self.copier.is_busy(datanode.name));
         let Some(first) = view.copies_on(name, None).next().filter(|_| !is_moving) else {
-            return format!("copies are being moved off {name}");
+            return format!("copies are being moved off {name}").into();
         };
         let block = first.block;
         if self.bad_copies.is_rotten((first, name)) {
-            return format!("block {block} is corrupt, and {name} has the best copy; see `pactfs fsck`");
+            return format!("block {block} is corrupt, and {name} has the best copy; see `pactfs fsck`").into();
         }
-        format!(
+        let hazard = format!(
             "block {block} has yet to move off {name}; if that lasts it has nowhere to go, \
              since the datanodes that it needs are down, full or too few (see `pactfs df`)"
-        )
+        );
+        DatanodeHazard(hazard, Some(block))
     }
 
     /// Checks one page, and has its blocks copied without waiting for the background pass.
@@ -226,13 +250,13 @@ impl Surveyor {
         let mut short = self.context.view().short_blocks(COPIES_MIN..u8::MAX, horizon.short_after);
         for _ in 0..self.context.config.page {
             let Some((key @ (copies, id), since)) = short.next() else { return Ok(()) };
-            require(since > horizon.position, || self.describe_short(id, copies))?;
+            require(since > horizon.position, || self.describe_short(id, copies) + &self.keepers.describe(id))?;
             horizon.short_after = Some(key);
         }
         Err("blocks that are short of copies are being checked".to_owned())
     }
 
-    fn describe_short(&self, id: pactfs_types::BlockId, redundancy: u8) -> Hazard {
+    fn describe_short(&self, id: BlockId, redundancy: u8) -> Hazard {
         match self.context.view().block(id).filter(|block| block.is_coded()) {
             None => format!("block {id} has {redundancy} copies, and wants more"),
             Some(_) if redundancy == 0 => format!("block {id} has too few fragments to be read; see `pactfs fsck`"),
@@ -268,6 +292,6 @@ impl Surveyor {
     }
 }
 
-fn require(is_safe: bool, hazard: impl FnOnce() -> Hazard) -> Result<(), Hazard> {
+fn require<H>(is_safe: bool, hazard: impl FnOnce() -> H) -> Result<(), H> {
     if is_safe { Ok(()) } else { Err(hazard()) }
 }

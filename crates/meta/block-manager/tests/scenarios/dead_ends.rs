@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pactfs_types::block_manager::{News, Request, Response};
+use pactfs_types::op::Op;
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
@@ -114,5 +115,29 @@ async fn repair_does_without_a_rack_or_a_machine_that_cannot_reach_the_sources()
         ["x", "y"].into_iter().for_each(|datanode| rig.datanode(datanode).is_cut_off = true);
         let block = rig.committed_block("a b").await;
         rig.until("it has three copies", |rig| rig.is_whole(block, "a b c")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_drain_and_wait_safe_name_the_snapshots_whose_file_wants_too_many_copies() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    rig.run(Op::CreateSnapshot { name: "sunday".into() });
+    let block = rig.committed_block("a b c").await;
+    rig.set_copies(block, 5);
+    rig.until("it is everywhere", |rig| rig.is_whole(block, "a b c d")).await;
+    rig.run(Op::CreateSnapshot { name: "monday".into() });
+    rig.run(Op::Truncate { path: format!("/{block}").parse().unwrap(), size: 0 });
+    rig.do_deferred_work(usize::MAX);
+    rig.run(Op::CreateSnapshot { name: "tuesday".into() });
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    for only in [Some(name("a")), None] {
+        let (mut so_far, mut said) = (None, String::new());
+        for _ in 0..200 {
+            rig.rounds(1).await;
+            let answer = rig.ask(Request::Survey { only, so_far }).await;
+            let Ok(Response::Surveying { hazard, so_far: further }) = answer else { panic!("{answer:?}") };
+            (so_far, said) = (further, hazard);
+        }
+        assert!(said.ends_with("delete the snapshots that do: monday"), "{said}");
     }
 }
