@@ -608,7 +608,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
 | [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
-| [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returns before its first snapshot exists (open) |
+| [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |

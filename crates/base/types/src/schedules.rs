@@ -68,9 +68,14 @@ impl Schedules {
 }
 
 impl Schedule {
+    /// Whether it has been set, and has made no snapshot since.
+    pub fn awaits_first(&self) -> bool {
+        self.served_ms == 0
+    }
+
     /// A clock that has jumped, either way and however far, makes one snapshot due.
     pub fn is_due(&self, now_ms: u64) -> bool {
-        self.served_ms == 0 || now_ms.abs_diff(self.served_ms) >= self.cadence.every_ms
+        self.awaits_first() || now_ms.abs_diff(self.served_ms) >= self.cadence.every_ms
     }
 
     /// Lateness does not add up, and periods that were missed are not made up for.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context as _, Result, bail};
 use clap::Subcommand;
 use pactfs_client::Client;
 use pactfs_types::op::{Answer, Op};
@@ -14,6 +14,8 @@ use crate::context::Threads::One;
 use crate::context::{Context, refuse_under_transaction};
 use crate::output::{or_dash, row, table};
 use crate::units;
+
+const LOOK_PAUSE: Duration = Duration::from_millis(50);
 
 /// Have the cluster make snapshots by itself, and delete the oldest
 #[derive(Subcommand)]
@@ -48,7 +50,11 @@ impl ScheduleCommand {
             match self {
                 Self::Set { name, every, keep } => {
                     let cadence = Some(Cadence { every_ms: every.as_millis() as u64, keep });
-                    Ok(client.run(vec![Op::SetSchedule { name, cadence }]).await.map(drop)?)
+                    client.run(vec![Op::SetSchedule { name: name.clone(), cadence }]).await?;
+                    let waited = tokio::time::timeout(context.timeout, await_first_snapshot(client, &name)).await;
+                    waited.unwrap_or_else(|_| bail!("the time ran out")).with_context(|| {
+                        format!("{name} was set, but its first snapshot was not seen; check `pactfs snapshot list`")
+                    })
                 }
                 Self::Remove { name } => {
                     client.run(vec![Op::SetSchedule { name: name.clone(), cadence: None }]).await?;
@@ -59,6 +65,17 @@ impl ScheduleCommand {
                 Self::List => list(context, client).await,
             }
         })
+    }
+}
+
+async fn await_first_snapshot(client: &Client, name: &str) -> Result<()> {
+    loop {
+        let answers = client.run(vec![Op::ListSchedules]).await?;
+        let [Answer::Schedules(schedules)] = &answers[..] else { bail!(UNEXPECTED) };
+        if !schedules.by_name.get(name).context("somebody has removed the schedule")?.awaits_first() {
+            return Ok(());
+        }
+        tokio::time::sleep(LOOK_PAUSE).await;
     }
 }
 

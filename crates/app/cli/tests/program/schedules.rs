@@ -62,6 +62,18 @@ fn a_schedule_keeps_its_newest_through_a_failover_and_deletes_no_other() {
 }
 
 #[test]
+fn its_first_snapshot_is_there_when_setting_it_returns() {
+    let cluster = Cluster::new();
+    for schedule in ["a", "b", "c", "d", "e"] {
+        cluster.sh(&format!(
+            "echo kept | pactfs put - /file; pactfs snapshot schedule set {schedule} --every 100years --keep 1; pactfs rm /file"
+        ));
+        eventually("its first is made", || !made_by(&cluster, Some(schedule)).is_empty());
+        assert_eq!(cluster.sh(&format!("pactfs cat --at {} /file", made_by(&cluster, Some(schedule))[0])), "kept\n");
+    }
+}
+
+#[test]
 fn only_an_administrator_sets_one_and_only_within_the_limits() {
     let cluster = Cluster::new();
     let ada = format!("pactfs --cluster {:?}", cluster.add_user("ada", "lab"));
