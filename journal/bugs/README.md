@@ -90,7 +90,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
 | [coded-block-called-corrupt-while-holders-are-down](coded-block-called-corrupt-while-holders-are-down.md) | A coded block was called corrupt while its holders were down |
 | [coded-input-outage-reruns-task](coded-input-outage-reruns-task.md) | A task did not wait for the holders of a coded block |
-| [coded-input-outage-with-rot-reruns-task](coded-input-outage-with-rot-reruns-task.md) | A task does not wait if four holders of a coded block are down and a fifth fragment is rotten (open) |
+| [coded-input-outage-with-rot-reruns-task](coded-input-outage-with-rot-reruns-task.md) | A task did not wait if four holders of a coded block were down and a fifth fragment was rotten |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
 | [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command could crash while it detached a thread |

@@ -22,7 +22,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
-use pactfs_types::coding::{DATA_FRAGMENTS, Fragment, PARITY_FRAGMENTS, cut_at_fragments};
+use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
@@ -320,10 +320,10 @@ impl ChunkSpan {
         self.unlikely.contains(&peer.name) || peer.is_suspect()
     }
 
-    /// Whether so many holders of fragments are down that none of the others can decode it.
-    fn lacks_decoders(&self) -> bool {
-        let are_up = self.decoders.iter().filter(|name| !self.unlikely.contains(name));
-        !self.decoders.is_empty() && !self.unlikely.is_empty() && are_up.count() < DATA_FRAGMENTS.into()
+    /// Whether this datanode would have to decode it, and may need a holder that is down for that. Counting those that are up
+    /// cannot rule it out, since any of their fragments may be corrupt or gone.
+    fn may_lack_sources(&self, name: NodeName) -> bool {
+        self.decoders.contains(&name) && !self.unlikely.is_empty()
     }
 
     /// The holder that gives the turns for this span. All readers pick the same.
@@ -518,9 +518,7 @@ impl BlockFetch<'_> {
                     // That says nothing of the copy, which will be tried again.
                     Err(BlockMiss::NoGoodCopy)
                 }
-                Ok(Err(Refusal::Busy)) | Err(_)
-                    if waits_out && span.decoders.contains(&peer.name) && span.lacks_decoders() =>
-                {
+                Ok(Err(Refusal::Busy)) | Err(_) if waits_out && span.may_lack_sources(peer.name) => {
                     Err(BlockMiss::Outage)
                 }
                 Ok(Err(refusal)) => not_now(refusal),

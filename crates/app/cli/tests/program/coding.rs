@@ -1,6 +1,7 @@
 //! Erasure coding, as an operator meets it. The simulator has its faults.
 
 use std::num::NonZeroU32;
+use std::os::unix::fs::FileExt;
 
 use pactfs_cluster::ClusterShape;
 use pactfs_types::config::Layout;
@@ -19,6 +20,17 @@ fn await_counts(cluster: &Cluster, coded: u64, waiting: u64) {
 fn fragment_holders(cluster: &Cluster) -> Vec<String> {
     let fragments = cluster.json("blocks /f")[0]["fragments"].take();
     Vec::from_iter(fragments.as_array().unwrap().iter().map(|it| it["datanode"].as_str().unwrap().to_owned()))
+}
+
+fn corrupt(cluster: &Cluster, datanode: &str, needle: &[u8]) {
+    let mut segments = std::fs::read_dir(cluster.scratch().join(format!("cluster/{datanode}/segments"))).unwrap();
+    let found = segments.find_map(|segment| {
+        let path = segment.unwrap().path();
+        let at = std::fs::read(&path).unwrap().windows(needle.len()).position(|bytes| bytes == needle)?;
+        Some((path, at))
+    });
+    let (path, at) = found.expect("the datanode has those bytes");
+    std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!needle[0]], at as u64).unwrap();
 }
 
 #[test]
@@ -133,15 +145,21 @@ fn a_block_is_not_called_corrupt_while_datanodes_that_were_written_off_have_its_
 
 #[test]
 fn a_task_waits_for_the_holders_of_a_coded_block() {
-    task_outwaits_holders("kill", "start");
+    task_outwaits_holders("kill", "start", 5);
 }
 
 #[test]
 fn it_does_so_for_paused_ones_too() {
-    task_outwaits_holders("pause", "resume");
+    task_outwaits_holders("pause", "resume", 5);
 }
 
-fn task_outwaits_holders(leave: &str, come_back: &str) {
+#[test]
+fn it_does_so_for_four_if_a_fifth_fragment_is_corrupt() {
+    task_outwaits_holders("kill", "start", 4);
+}
+
+/// Of the first five fragments, so many go away, and the rest rot.
+fn task_outwaits_holders(leave: &str, come_back: &str, leaving: usize) {
     let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
     let shape =
         ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, schedulers: 1, workers: 1, ..small() };
@@ -154,7 +172,11 @@ fn task_outwaits_holders(leave: &str, come_back: &str) {
             "command = 'echo >> $PWD/starts; until [ -e $PWD/go ]; do sleep 0.1; done; pactfs get /f f && wc -c < f'" > job.toml
         pactfs job submit job.toml"#);
     eventually("the task has started", || cluster.scratch().join("starts").exists());
-    let away = &fragment_holders(&cluster)[..5];
+    let holders = fragment_holders(&cluster);
+    let away = &holders[..leaving];
+    for (number, holder) in holders.iter().enumerate().take(5).skip(leaving) {
+        corrupt(&cluster, holder, &content[number * BLOCK_BYTES / 8..][..32]);
+    }
     away.iter().for_each(|name| _ = cluster.sh(&format!("pactfs cluster {leave} --dir cluster {name}")));
     // Another reader, whose timeout is longer than the worker's, gives up first.
     cluster.try_sh("touch go; pactfs cat /f --timeout 40s").failed(1, "can be reached");
