@@ -182,7 +182,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
-| [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks leave many blocks uncoded (open) |
+| [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
 | [file-missed-beside-the-output-is-forgotten](file-missed-beside-the-output-is-forgotten.md) | A file that a task had missed did not count, if the job then made its folder |
 | [file-moved-in-two-steps-is-lost](file-moved-in-two-steps-is-lost.md) | A failed job lost a file that a task had moved by way of its working folder |

@@ -34,6 +34,25 @@ fn corrupt(cluster: &Cluster, datanode: &str, needle: &[u8]) {
 }
 
 #[test]
+fn fifteen_datanodes_can_code_in_seven_racks_or_six() {
+    for racks in [7, 6] {
+        let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(racks), ..small() });
+        let content = random_bytes(20 * (64 << 10));
+        cluster.put("/f", &content);
+        cluster.sh("pactfs admin wait-safe; pactfs set-coding 8+4 --after 0s /f");
+        let is_settled = |block: &serde_json::Value| {
+            let rack_of =
+                |it: &serde_json::Value| it["datanode"].as_str().unwrap()[2..].parse::<u32>().unwrap() % racks;
+            let used = Vec::from_iter(block["fragments"].as_array().into_iter().flatten().map(rack_of));
+            let is_spread = used.iter().all(|rack| used.iter().filter(|&other| other == rack).count() <= 2);
+            used.len() == 12 && is_spread && block["datanodes"] == serde_json::json!([])
+        };
+        eventually("all are coded and spread", || cluster.json("blocks /f").as_array().unwrap().iter().all(is_settled));
+        assert!(cluster.cat("/f") == content);
+    }
+}
+
+#[test]
 fn a_tree_is_coded_read_without_four_datanodes_and_decoded_again() {
     let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
     let cluster = Cluster::with(ClusterShape { datanodes: 16, racks: NonZeroU32::new(8), layout, ..small() });

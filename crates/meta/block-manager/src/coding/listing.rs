@@ -9,7 +9,7 @@ use pactfs_types::config::COPIES_MIN;
 use pactfs_types::{BlockId, CopyId, NodeName};
 
 use super::decoding::{Impasse, impasse};
-use super::placement::is_crowded;
+use super::placement::{copy_in_the_way, is_crowded};
 use super::planner::CodingPlanner;
 use crate::bad_copies::BadCopies;
 use crate::registry::{Datanode, DatanodeTable, Registry};
@@ -86,8 +86,11 @@ impl FragmentLister {
             self.doom(draft, datanode, copy, block.bytes_on(datanode));
         }
         let block = draft.view().block(id).expect("it has just been read");
-        if block.stays_coded() && !is_crowded(&self.registry.read(), &block) {
-            self.doom_where(draft, id, &block, is_copy);
+        if block.stays_coded() {
+            let is_spread = !is_crowded(&self.registry.read(), &block);
+            let in_the_way = || copy_in_the_way(&self.registry.read(), &self.bad_copies, id, &block);
+            let leaver = if is_spread { None } else { in_the_way() };
+            self.doom_where(draft, id, &block, |name| is_copy(name) && (is_spread || leaver == Some(name)));
         }
         self.note_crowding(draft, id);
     }

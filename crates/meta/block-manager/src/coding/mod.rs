@@ -13,7 +13,8 @@
 //! # Invariants
 //!
 //! - **Whole copies give way to fragments only in the batch that hears of a proof**, of twelve that are still listed, trusted
-//!   and properly spread.
+//!   and properly spread. If a copy is what keeps them from being spread, that one alone goes, and only if the block still
+//!   survives a rack and a machine.
 //! - **Fragments give way to copies only in the batch that hears of a copy which was just written or read whole.** Before that, one
 //!   goes only to make way for a copy, and only if the block still survives any three losses, or a rack.
 //! - **Once a block is proved, a fragment is listed only if it has the sum that was recorded for its number.**

@@ -1,13 +1,15 @@
 //! Where fragments go: on twelve machines, at most two in a rack. A block then survives a rack and two more machines.
 //!
-//! A block is coded only if that can be had. A repair takes the least crowded place that there is, and the fragment moves on
-//! once there is a better one.
+//! A block is coded only if that can be had. Each fragment takes the least crowded place that there is, and moves on once there
+//! is a better one. If the block's own copies have the better ones, they make way, one for each proof.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_namespace::Block;
 use pactfs_types::coding::{FRAGMENTS, PARITY_FRAGMENTS};
+use pactfs_types::{BlockId, NodeName};
 
+use crate::bad_copies::BadCopies;
 use crate::registry::{Datanode, DatanodeTable, Takers};
 use crate::topology::{Confinement, FailureDomain};
 
@@ -55,13 +57,17 @@ pub fn least_crowding(
     least
 }
 
+/// Whether twelve fragments could be on these datanodes with none crowded.
+pub fn are_places_enough<'a>(datanodes: impl Iterator<Item = &'a Datanode>) -> bool {
+    let mut machines = BTreeMap::<u64, BTreeSet<u64>>::new();
+    datanodes.for_each(|it| _ = machines.entry(it.site.rack).or_default().insert(it.site.host));
+    machines.values().map(|in_rack| in_rack.len().min(PER_RACK_MAX)).sum::<usize>() >= FRAGMENTS.into()
+}
+
 /// Why no block can be coded just now, if that is so.
 pub fn obstacle(registry: &DatanodeTable, copies: u8) -> Option<String> {
-    let mut machines = BTreeMap::<u64, BTreeSet<u64>>::new();
-    each(registry.takers()).for_each(|it| _ = machines.entry(it.site.rack).or_default().insert(it.site.host));
-    let places: usize = machines.values().map(|in_rack| in_rack.len().min(PER_RACK_MAX)).sum();
     let ((racks, hosts), datanodes, needed) = (registry.breadth(), registry.takers().count(), FRAGMENTS + copies);
-    if places < FRAGMENTS.into() {
+    if !are_places_enough(each(registry.takers())) {
         return Some(format!(
             "twelve fragments need twelve machines, at most two in a rack, and those that are up and have room are \
              {hosts} machines in {racks} racks"
@@ -99,6 +105,30 @@ pub fn could_be_less_crowded(registry: &DatanodeTable, block: &Block) -> bool {
     let is_free = |it: &Datanode| block.holders().all(|holder| holder != it.name);
     crowded(registry, block, Datanode::stays)
         .any(|(now, others)| least_crowding(registry, &others, is_free).is_some_and(|least| least < now))
+}
+
+/// A datanode whose copy of a coded block takes a place that a crowded fragment needs, if the block would survive the loss of
+/// any rack and one more machine without that copy.
+pub fn copy_in_the_way(
+    registry: &DatanodeTable,
+    bad_copies: &BadCopies,
+    id: BlockId,
+    block: &Block,
+) -> Option<NodeName> {
+    let is_better = |place: &Datanode| {
+        crowded(registry, block, Datanode::stays).any(|(now, others)| Crowding::at(place.site, &others) < now)
+    };
+    let sites = || block.holders().filter_map(|name| registry.get(name)).map(|it| it.site);
+    let can_spare = |leaver: NodeName| {
+        let survives = |rack: u64, machine: FailureDomain| {
+            let is_left = |it: &Datanode| it.name != leaver && it.site.rack != rack && it.site != machine;
+            let counts = |it: &Datanode| is_left(it) && it.may_be_counted_on() && it.stays();
+            bad_copies.redundancy(id, block, |name| registry.is(name, counts)) > 0
+        };
+        sites().all(|lost| sites().all(|machine| survives(lost.rack, machine)))
+    };
+    let mut with_copies = each(registry.takers()).filter(|it| block.copies.iter().any(|copy| copy.0 == it.name));
+    with_copies.find(|it| it.is_trusted() && is_better(it) && can_spare(it.name)).map(|it| it.name)
 }
 
 /// Whether the loss of one machine or rack would leave too few fragments of a block that has all twelve.

@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 
 use super::decoding::DECODING_REDUNDANCY;
 use super::jobs::{CodingJobs, Urgency};
-use super::placement::{Crowding, least_crowding};
+use super::placement::{Crowding, are_places_enough, copy_in_the_way, each, least_crowding};
 use crate::bad_copies::{BadCopies, HeldCopy};
 use crate::context::Context;
 use crate::pass::TopUp;
@@ -144,13 +144,17 @@ impl<'a> Plan<'a> {
         if is_held_up {
             return Some(TopUp::Busy);
         }
-        if self.is_optional() && !(is_complete && is_spread) {
+        let can_be_spread =
+            || is_spread || are_places_enough(each(self.registry.takers()).filter(|it| it.is_trusted()));
+        if self.is_optional() && !(is_complete && can_be_spread()) {
             return None;
         }
         if !targets.is_empty() {
             return Some(self.order_making(&targets));
         }
-        let has_copies_to_go = self.block.stays_coded() && is_spread && !self.block.copies.is_empty();
+        let can_make_way = || copy_in_the_way(self.registry, &self.planner.bad_copies, self.id, self.block).is_some();
+        let has_copies_to_go =
+            self.block.stays_coded() && !self.block.copies.is_empty() && (is_spread || can_make_way());
         let has_extras = has_copies_to_go || self.block.fragments().len() > FRAGMENTS.into() || !self.rotten.is_empty();
         (is_complete && (has_extras || !self.block.is_coded()))
             .then(|| self.order_proof(best.into_iter().flatten().collect()))
@@ -216,7 +220,6 @@ impl<'a> Plan<'a> {
             suits(it) && strikes_max.is_none_or(|most| self.jobs.failed.strikes(self.id, it.site) <= most)
         };
         let is_worth_it = |least: &Crowding| match present {
-            _ if self.is_optional() => *least == Crowding::NONE,
             None => true,
             Some((false, now)) => least.is_bearable() || *least <= now,
             Some((true, now)) => *least < now || relief.is_some() && *least == now,
