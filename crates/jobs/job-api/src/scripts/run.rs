@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use pactfs_types::FsPath;
 use pactfs_types::delegation::Warrant;
+use pactfs_types::format::Since;
 use serde::{Deserialize, Serialize};
 
 use super::spec::{ScriptBody, ScriptId, ScriptSignal};
@@ -73,6 +74,9 @@ pub struct ScriptEnding {
     pub exit: ScriptExit,
     pub cpu_ms: u64,
     pub peak_memory_bytes: u64,
+    /// What its submitter is to be told, if the verdict has no words of its own.
+    #[serde(with = "Since::<6>")]
+    pub note: String,
 }
 
 /// Why a run ended. An atomic run whose [record](ScriptRun::won_path) exists has completed, whatever this says. Since format 4.

@@ -61,7 +61,7 @@ impl ScriptRecord {
     pub fn message(&self) -> &str {
         match &self.ending.verdict {
             ScriptVerdict::Failed(why) | ScriptVerdict::Conflicted(why) | ScriptVerdict::Lost(why) => why,
-            _ => "",
+            _ => &self.ending.note,
         }
     }
 

@@ -134,7 +134,7 @@ async fn work(
         finish(mount).await?;
         sharing.check_finished()?;
         sharing.failed_read().map_or(Ok(()), Err)?;
-        home::check_has_no_results(run).await?;
+        ending.note = home::keep(run, Scope::Transaction(txn.files())).await?;
         Ok(Some(txn.clone()))
     };
     let ran = tokio::select! {
@@ -154,7 +154,8 @@ async fn work(
 /// Sets `opened` when the file exists. Returns once the pipe has closed, and all that came through it has committed.
 async fn copy_log(run: &PreparedRun, pipe: PipeReader, path: String, opened: &SetOnce<()>) -> AttemptResult<()> {
     let logs = Some([path.clone(), "/dev/null".to_owned()]);
-    match run.run_helper(&["exec cat".as_ref()], pipe.into(), logs, || _ = opened.set(())).await? {
+    let scope = Scope::Everyday(run.client.clone());
+    match run.run_helper(scope, &["exec cat".as_ref()], pipe.into(), logs, || _ = opened.set(())).await? {
         Exit::Code(0) => Ok(()),
         Exit::NotStarted(why) => Err(AttemptError::Failed(why)),
         _ => Err(AttemptError::Failed(format!("could not write to {path}"))),

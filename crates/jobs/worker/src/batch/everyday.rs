@@ -19,7 +19,7 @@ pub(super) async fn run(
     let ran = run.supervise(supervisor, &mount, launch, streams, ordered).await;
     let ran = ran.map(|ended| *ending = ended);
     let finished = finish(&mount).await;
-    let saved = home::check_has_no_results(run).await;
+    let saved = home::keep(run, Scope::Everyday(run.client.clone())).await.map(|note| ending.note = note);
     if run.client.has_lost_locks() {
         return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
     }

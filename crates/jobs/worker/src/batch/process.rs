@@ -121,19 +121,22 @@ impl PreparedRun {
         }
     }
 
-    /// Runs `bash -c` with these `words` as the script would be, on an everyday mount. Returns once its writes have committed.
+    /// Runs `bash -c` with these `words` as the script would be, on a mount of `scope`. Returns once that has [finished](finish).
     pub async fn run_helper(
         &self,
+        scope: Scope,
         words: &[&OsStr],
         stdin: OwnedFd,
         logs: Option<[String; 2]>,
         has_started: impl Fn(),
     ) -> AttemptResult<Exit> {
-        let (supervisor, mount) = self.mount(Scope::Everyday(self.client.clone())).await?;
+        let (supervisor, mount) = self.mount(scope).await?;
+        // Whoever opens the logs comes before the script, which may remove its folder.
+        let folder = if logs.is_some() { self.spec().folder.clone() } else { "/".to_owned() };
         let launch = Launch {
             arguments: ["-c".into()].into_iter().chain(words.iter().map(OsString::from)).collect(),
             environment: self.processes.work_directory.environment.clone(),
-            batch: self.launch(logs).batch,
+            batch: self.launch(logs).batch.map(|batch| BatchStart { folder, ..batch }),
             ..self.processes.work_directory.launch(&self.home, 0)
         };
         let (streams, needed) = ([stdin, nothing()?, nothing()?], self.home.tenancy.clone());
@@ -239,7 +242,7 @@ impl PreparedRun {
             Exit::NotStarted(why) => (ScriptVerdict::Failed(why), ScriptExit { code: 1, signal: 0 }),
         };
         let verdict = stopped_as.into_inner().unwrap_or(verdict);
-        Ok(ScriptEnding { verdict, exit, cpu_ms: usage.cpu_ms, peak_memory_bytes: usage.peak_memory_bytes })
+        Ok(ScriptEnding { verdict, exit, cpu_ms: usage.cpu_ms, peak_memory_bytes: usage.peak_memory_bytes, note: String::new() })
     }
 }
 

@@ -20,7 +20,7 @@ use super::limits::Limits;
 pub const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
 /// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
 const WITHHELD: &str = "PACTFS_ENV_";
-/// In a batch script's home. It is hidden, so what is left there is not taken for results.
+/// In a batch script's home. It alone is not kept.
 pub(crate) const SCRIPTS_TMP: &str = ".tmp";
 
 /// A command to run.

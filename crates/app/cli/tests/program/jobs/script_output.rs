@@ -64,18 +64,36 @@ fn a_script_that_ignores_a_refused_write_has_not_completed() {
 }
 
 #[test]
-fn results_in_a_temporary_home_are_saved_and_fail_their_script() {
+fn all_that_a_script_leaves_in_a_temporary_home_is_kept() {
     let Some(rig) = rig(1) else { return };
-    let harmless =
-        "set -e; mkdir ~/empty ~/.cache; touch ~/mark; echo x | tee ~/.cache/x $TMPDIR/x; ln -s /etc/passwd ~/link";
+    let harmless = "set -e; mkdir ~/empty; echo x > $TMPDIR/x";
     check_ends(&rig, &submit(&rig, "--export=HOME=/missing", harmless), &["JobState=COMPLETED"]);
-    let moving = "set -e; echo work > calls; mkdir ~/results; mv calls ~/results";
-    let id = submit(&rig, "--export=HOME=/missing", moving);
-    check_ends(&rig, &id, &["JobState=FAILED", "now in /pactfs/ada/slurm-2.0.home"]);
-    assert_eq!(read(&rig, "slurm-2.0.home/results/calls"), "work\n");
-    let id = submit(&rig, "--atomic --export=HOME=/missing", "mv slurm-2.0.home ~");
-    check_ends(&rig, &id, &["JobState=FAILED", "left files in a home"]);
-    assert_eq!(read(&rig, "slurm-2.0.home/results/calls"), "work\n");
+    assert!(!rig.exists("/ada/slurm-1.0.home"));
+    // The last two may not write in their folder.
+    for (flags, name) in [("", ".local"), ("--atomic", "results"), ("-D /usr", "results"), ("--atomic -D /usr", ".local")] {
+        let moving = format!(
+            "set -e; cd /pactfs/ada; ls; echo work > calls; mkdir ~/{name}; mv calls ~/{name}; chmod 0 ~/{name}
+            ln -s /etc/passwd ~/link; mkfifo ~/fifo; echo x > $TMPDIR/x"
+        );
+        let id = submit(&rig, &format!("--export=HOME=/missing -o /pactfs/ada/log {flags}"), &moving);
+        let kept = format!("slurm-{id}.0.home");
+        check_ends(&rig, &id, &["JobState=COMPLETED", &format!("now in /pactfs/ada/{kept}")]);
+        assert_eq!(read(&rig, &format!("{kept}/{name}/calls")), "work\n");
+        assert!(!rig.exists(&format!("/ada/{kept}/.tmp")));
+        check_says(&rig.sh(&format!("pactfs ls -l /ada | grep -F {kept}")), &["rwx------"]);
+    }
+}
+
+#[test]
+fn a_script_fails_if_its_home_cannot_be_kept() {
+    let Some(rig) = rig(1) else { return };
+    rig.sh(&format!("{AS_ADA}; echo work | pactfs put - /ada/calls"));
+    for (flags, command) in [("", "cp"), ("--atomic", "mv")] {
+        let flags = format!("--export=HOME=/missing -D /usr -o /dev/null {flags}");
+        let id = submit(&rig, &flags, &format!("{command} /pactfs/ada/calls ~/.calls"));
+        check_ends(&rig, &id, &["JobState=FAILED", "not all could be kept"]);
+        assert_eq!(read(&rig, "calls"), "work\n");
+    }
 }
 
 #[test]
