@@ -105,13 +105,16 @@ impl<'a, Now: Ask, Pinned: Ask> Exploration<'a, Now, Pinned> {
             }
             _ => self.bytes = BYTES_MAX + 1,
         };
-        let empty_or_refused = list(now, &folder, Aspect::Entries, output, visit).await?;
+        let entries = list(now, &folder, Aspect::Entries, output, visit).await?;
         let way = way_to(output, &folder);
         if let Some(name) = way.filter(|&name| !names.contains_key(name)) {
             self.expected.extend(new_parents(&folder.join(name)?, output));
         }
         let shares = names.iter().filter(|(name, _)| way != Some(name)).map(|(name, (it, _))| it.share(name));
-        let sum = if names.is_empty() { empty_or_refused } else { shares.sum() };
+        // A folder that cannot be entered may still give its names, which is all that a comparison will ask.
+        let is_refused = names.is_empty() && entries != NOTHING;
+        let sum = shares.sum();
+        let sum = if is_refused { list(now, &folder, Aspect::Names, output, |_| ()).await? } else { sum };
         let is_changed_by_others = stat.changed > since && !self.rows.transactions.contains(&stat.changed_by);
         let is_mixed = is_changed_by_others || self.differs_from_pin(&folder, stat.inode, names).await?;
         self.expect(Look::At(folder, Aspect::Names), sum, is_mixed);

@@ -4,6 +4,7 @@ use pactfs_job_api::JobState;
 use pactfs_types::Role;
 
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
+use super::script_runs::AS_ADA;
 use crate::support::eventually;
 
 const KEEP_GOING: &str = "keep_going = true\nmax_attempts = 2\nduplicates = false";
@@ -299,4 +300,22 @@ fn the_paths_that_finished_tasks_handed_on_still_lead_into_the_output() {
     let said = rig.refused(&format!("pactfs job run {}", rig.spec("linking", "/bobs/0", &linking)));
     check_says(&said, &["would lead nowhere"]);
     rig.await_tidiness();
+}
+
+#[test]
+fn a_job_that_has_closed_a_folder_of_its_own_is_resumed_and_is_then_up_to_date() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /ada /out; pactfs chown ada /ada; pactfs chmod 777 /out");
+    for mode in ["600", "400", "300", "0"] {
+        let (name, folder) = (format!("job{mode}"), format!("/ada/{mode}"));
+        let stages = format!(
+            "keep_going = true\nmax_attempts = 1\nmap.command = '[ -e $LOCAL/{name} ]'\n\
+             setup.command = 'pactfs stat {folder}; echo x | pactfs put - {folder}/file; pactfs chmod {mode} {folder}'"
+        );
+        let run = format!("{AS_ADA}; pactfs job run {}", rig.spec(&name, "/in", &stages));
+        rig.refused(&run);
+        rig.sh(&format!("{AS_ADA}; touch local/{name}; pactfs job resume {name}"));
+        check_says(&rig.sh(&run), &["up to date"]);
+    }
 }
