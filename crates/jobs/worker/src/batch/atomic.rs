@@ -38,7 +38,7 @@ pub(super) async fn run(
 ) -> AttemptResult<()> {
     let mut paths = run.logs().to_vec();
     paths.dedup();
-    let writes_own_logs = paths.iter().any(|path| is_conflict_on(&run.run.status.message, path));
+    let writes_own_logs = own_logs::are_needed(run, &paths).await?;
     let opened = Vec::from_iter(paths.iter().map(|_| SetOnce::new()));
     let (mut scribes, mut pipes) = (Vec::new(), Vec::new());
     for (path, opened) in paths.into_iter().zip(&opened) {
@@ -88,12 +88,6 @@ async fn run_with_own_logs(
         worked => worked.map(drop),
     };
     aborted.and(own_logs::store(&run.client, &copies).await)
-}
-
-/// `message` says how the last run ended. Only the log's name is compared, since the way to it may have links.
-fn is_conflict_on(message: &str, log: &str) -> bool {
-    let name = log.rsplit('/').next().unwrap_or(log);
-    message.split_once("lost a conflict on ").is_some_and(|(_, conflict)| conflict.contains(&format!("/{name}: ")))
 }
 
 async fn commit(run: &PreparedRun, txn: Transaction) -> pactfs_types::Result<()> {

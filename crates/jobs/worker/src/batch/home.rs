@@ -55,7 +55,8 @@ pub(super) async fn keep(run: &PreparedRun, scope: Scope) -> AttemptResult<Strin
 /// The best first. The plain name may be taken, as by another cluster's script.
 fn places(run: &PreparedRun) -> Vec<String> {
     let (logs, id) = (run.logs(), run.run.id());
-    let beside_logs = logs.iter().filter(|log| run.site.within(log).is_some()).filter_map(|log| Path::new(log).parent());
+    let beside_logs =
+        logs.iter().filter(|log| run.site.within(log).is_some()).filter_map(|log| Path::new(log).parent());
     let folders = [Path::new(&run.spec().folder)].into_iter().chain(beside_logs);
     let names = [format!("slurm-{id}.home"), format!("slurm-{id}.{}.home", run.run.status.submitted_ms)];
     folders.flat_map(|folder| names.iter().map(|name| folder.join(name).display().to_string())).collect()

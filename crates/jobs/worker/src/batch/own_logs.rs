@@ -5,12 +5,44 @@ use std::path::Path;
 
 use pactfs_client::Files;
 use pactfs_mount::LogCopy;
-use pactfs_types::{ErrorKind, FsPath};
+use pactfs_types::{ErrorKind, FsPath, InodeId};
 use tokio::io::AsyncReadExt;
 
+use super::process::PreparedRun;
 use crate::error::{AttemptError, AttemptResult};
 
 const PIECE_BYTES: u64 = 8 << 20;
+
+/// Whether the last run may have lost its conflict to the scribe of one of these `logs`.
+///
+/// A conflict names the path that the script gave. That may be a link, or a folder whose files' sizes it was told.
+pub(super) async fn are_needed(run: &PreparedRun, logs: &[String]) -> AttemptResult<bool> {
+    let conflict = run.run.status.message.split_once("lost a conflict on ");
+    let Some((path, read)) = conflict.and_then(|(_, conflict)| conflict.rsplit_once(": it ")) else { return Ok(false) };
+    // The script may have moved the log's folder.
+    if logs.iter().any(|log| Path::new(log).file_name() == Path::new(path).file_name()) {
+        return Ok(true);
+    }
+    let Some(named) = inode_at(&run.client, path.as_ref()).await? else { return Ok(false) };
+    let levels = if read.starts_with("read that file's") { usize::MAX } else { 1 };
+    for log in logs {
+        let Some(log) = run.site.within(log) else { continue };
+        for place in Path::new(log).ancestors().take(levels) {
+            if inode_at(&run.client, place).await? == Some(named) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+async fn inode_at(files: &Files, path: &Path) -> AttemptResult<Option<InodeId>> {
+    let Ok(path) = path.to_string_lossy().parse() else { return Ok(None) };
+    match files.stat(&path).await {
+        Err(error) if error.kind.ends_transaction() => Err(error.into()),
+        stat => Ok(stat.ok().map(|stat| stat.inode)),
+    }
+}
 
 /// Marks the logs that the run's commands have read, by their [`sources`](pactfs_client::Sharing::sources).
 pub(super) async fn note_reads(txn: &Files, copies: &mut [LogCopy], sources: Option<Vec<FsPath>>) {

@@ -242,7 +242,13 @@ impl PreparedRun {
             Exit::NotStarted(why) => (ScriptVerdict::Failed(why), ScriptExit { code: 1, signal: 0 }),
         };
         let verdict = stopped_as.into_inner().unwrap_or(verdict);
-        Ok(ScriptEnding { verdict, exit, cpu_ms: usage.cpu_ms, peak_memory_bytes: usage.peak_memory_bytes, note: String::new() })
+        Ok(ScriptEnding {
+            verdict,
+            exit,
+            cpu_ms: usage.cpu_ms,
+            peak_memory_bytes: usage.peak_memory_bytes,
+            note: String::new(),
+        })
     }
 }
 

@@ -7,7 +7,7 @@
 //! Orphans become a subreaper's own children, and a child stays listed until it is reaped. So the list of our children
 //! misses nobody, however fast they fork and exit. Supervisors and `pactfs run` both use this.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -92,8 +92,8 @@ impl Descendants {
             return Some(Ok(()));
         }
         // A step's relay ends with its last writer, which may be one of the daemons.
-        let (daemons, others): (Vec<_>, Vec<_>) = children.into_iter().partition(|&child| is_daemon(child));
-        if daemons.is_empty() || !others.into_iter().all(|pid| procfs::has_variable(pid, RELAY_VARIABLE.as_bytes())) {
+        let (daemons, relays): (Vec<_>, Vec<_>) = children.into_iter().partition(|&child| is_daemon(child));
+        if daemons.is_empty() || !relays.iter().all(|&pid| procfs::has_variable(pid, RELAY_VARIABLE.as_bytes())) {
             return None;
         }
         let is_busy = |pid| procfs::stat(pid).is_some_and(|stat| stat.is_runnable);
@@ -102,13 +102,22 @@ impl Descendants {
         {
             return None;
         }
+        // The relays are left to copy what their pipes still hold.
+        self.spared.extend(&relays);
+        let relayed =
+            HashMap::from_iter(relays.iter().filter_map(|&pid| procfs::open_as(pid, 0).zip(procfs::open_as(pid, 1))));
         let complaint = self.freeze().into_iter().find_map(|(daemon, _)| {
-            let (held, name) = (self.output_held_by(daemon)?, name_of(daemon)?);
+            let (held, name) = (self.output_held_by(daemon, &relayed)?, name_of(daemon)?);
             Some(format!(
                 "left a daemon, {name}, that still held {held}, so its output may be incomplete; \
                  wait for that process, or send its output elsewhere"
             ))
         });
+        self.kill_all();
+        self.spared.retain(|pid| !relays.contains(pid));
+        if complaint.is_none() && !relays.is_empty() {
+            return None;
+        }
         self.kill_all();
         Some(complaint.map_or(Ok(()), Err))
     }
@@ -202,8 +211,12 @@ impl Descendants {
         children
     }
 
-    fn output_held_by(&self, pid: Pid) -> Option<String> {
-        let open: Vec<_> = procfs::files_open_for_writing(pid).collect();
+    /// A pipe that is `relayed` counts as the file to which it is copied.
+    fn output_held_by(&self, pid: Pid, relayed: &HashMap<PathBuf, PathBuf>) -> Option<String> {
+        let mut open: Vec<_> = procfs::files_open_for_writing(pid).collect();
+        for file in &mut open {
+            file.name = relayed.get(&file.name).unwrap_or(&file.name).clone();
+        }
         let mut as_stdout = open.iter().filter(|file| !self.stdout_twins.contains(&file.descriptor));
         if as_stdout.any(|file| Some(&file.name) == self.stdout.as_ref()) {
             return Some("its stdout".to_owned());

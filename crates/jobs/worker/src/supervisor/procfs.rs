@@ -92,6 +92,10 @@ pub(crate) fn files_open_for_writing(pid: Pid) -> impl Iterator<Item = OpenDescr
     })
 }
 
+pub(crate) fn open_as(pid: Pid, descriptor: i32) -> Option<PathBuf> {
+    fs::read_link(path(pid, &format!("fd/{descriptor}"))).ok()
+}
+
 pub(crate) fn files_mapped_for_writing(pid: Pid) -> Vec<PathBuf> {
     let maps = read(pid, "maps");
     let shared = maps.lines().filter(|line| matches!(line.split(' ').nth(1), Some("rw-s" | "-w-s" | "rwxs")));

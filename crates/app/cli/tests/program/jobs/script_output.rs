@@ -20,6 +20,13 @@ fn an_atomic_script_reads_what_it_has_printed() {
     assert_eq!([read(&rig, "total"), rig.sh("pactfs cat /ada/counts.gz | zcat | wc -l")], ["1000\n"; 2]);
 }
 
+#[test]
+fn an_atomic_script_that_exports_the_folder_with_its_log_is_run_again_once() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; seq 3; pactfs export /ada $TMPDIR/copy; test 0$SLURM_RESTART_COUNT -le 1; touch result";
+    check_ends(&rig, &submit(&rig, "--atomic -o log", commands), &["JobState=COMPLETED"]);
+}
+
 /// The first run of this conflicts with its log, and only the second goes on.
 const AFTER_A_LOOK: &str = "echo first; ls -l > /dev/null; test \"$SLURM_RESTART_COUNT\" || exit 0; touch result";
 
@@ -70,7 +77,9 @@ fn all_that_a_script_leaves_in_a_temporary_home_is_kept() {
     check_ends(&rig, &submit(&rig, "--export=HOME=/missing", harmless), &["JobState=COMPLETED"]);
     assert!(!rig.exists("/ada/slurm-1.0.home"));
     // The last two may not write in their folder.
-    for (flags, name) in [("", ".local"), ("--atomic", "results"), ("-D /usr", "results"), ("--atomic -D /usr", ".local")] {
+    for (flags, name) in
+        [("", ".local"), ("--atomic", "results"), ("-D /usr", "results"), ("--atomic -D /usr", ".local")]
+    {
         let moving = format!(
             "set -e; cd /pactfs/ada; ls; echo work > calls; mkdir ~/{name}; mv calls ~/{name}; chmod 0 ~/{name}
             ln -s /etc/passwd ~/link; mkfifo ~/fifo; echo x > $TMPDIR/x"

@@ -79,6 +79,17 @@ fn an_atomic_script_does_not_wait_for_a_steps_daemon() {
 }
 
 #[test]
+fn a_steps_daemon_may_hold_its_stderr_but_not_its_stdout_when_the_log_is_in_the_transaction() {
+    let Some(rig) = rig(1) else { return };
+    let rerun = "echo first; ls -l > /dev/null; test \"$SLURM_RESTART_COUNT\" || exit 0";
+    let id = submit(&rig, "--atomic -o log", &format!("{rerun}; srun sh -c 'setsid sleep 1000 > /dev/null & seq 3 &'"));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "log"), "first\n1\n2\n3\n");
+    let id = submit(&rig, "--atomic -o log", &format!("{rerun}; srun sh -c 'setsid sleep 1000 &'"));
+    check_ends(&rig, &id, &["JobState=FAILED", "left a daemon, sleep"]);
+}
+
+#[test]
 fn a_steps_children_get_the_signals_of_its_group_and_not_those_of_srun() {
     let Some(rig) = rig(1) else { return };
     let commands = r#"set -m; await() { until test -s $1; do sleep 0.1; done; }
