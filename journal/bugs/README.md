@@ -30,14 +30,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-rerun-copies-a-spoilt-log-by-command](atomic-rerun-copies-a-spoilt-log-by-command.md) | An atomic script copied a spoilt log with a command |
 | [atomic-rerun-empties-its-log](atomic-rerun-empties-its-log.md) | An atomic script's second run emptied its log |
 | [atomic-rerun-fails-for-a-helpers-stderr](atomic-rerun-fails-for-a-helpers-stderr.md) | An atomic script failed for a helper's stderr |
-| [atomic-rerun-fails-for-a-steps-helper](atomic-rerun-fails-for-a-steps-helper.md) | An atomic script fails for a step's helper (open) |
+| [atomic-rerun-fails-for-a-steps-helper](atomic-rerun-fails-for-a-steps-helper.md) | An atomic script failed for a step's helper |
 | [atomic-rerun-reads-its-aborted-runs-output](atomic-rerun-reads-its-aborted-runs-output.md) | An atomic script read its aborted run's output |
 | [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
 | [atomic-script-completes-without-its-output](atomic-script-completes-without-its-output.md) | An atomic script completed without its output |
 | [atomic-script-conflicts-with-its-log](atomic-script-conflicts-with-its-log.md) | An atomic script that ran `ls -l` could never commit |
 | [atomic-script-hangs-on-a-steps-daemon](atomic-script-hangs-on-a-steps-daemon.md) | An atomic script hung on a step's daemon |
 | [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
-| [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exports its folder runs again and again (open) |
+| [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exported its folder ran again and again |
 | [backup-has-neither-input-nor-output-of-a-job](backup-has-neither-input-nor-output-of-a-job.md) | A point had neither the input nor the output of a job |
 | [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaks the whole segment (open) |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
@@ -85,6 +85,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
+| [closed-new-folder-bars-resume](closed-new-folder-bars-resume.md) | A job that had given a new folder mode 600 could not be resumed |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
@@ -266,7 +267,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hangup-loses-mounts-writes](hangup-loses-mounts-writes.md) | Closing a mount's terminal lost its uncommitted writes |
 | [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
 | [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md) | A mount did not wait for room when its removal or truncation was held back |
-| [hidden-files-in-a-scripts-home-are-dropped](hidden-files-in-a-scripts-home-are-dropped.md) | Hidden files in a script's home are dropped (open) |
+| [hidden-files-in-a-scripts-home-are-dropped](hidden-files-in-a-scripts-home-are-dropped.md) | Hidden files in a script's home were dropped |
 | [host-list-pads-every-number](host-list-pads-every-number.md) | A list of machines padded every number |
 | [hung-coordinator-disk-stops-cluster](hung-coordinator-disk-stops-cluster.md) | A coordinator whose disk hung on a read stopped every client, and nobody took over |
 | [hung-disk-stalls-next-failover](hung-disk-stalls-next-failover.md) | A failover waited 30 s for a hung disk, beside two healthy namenodes |
