@@ -270,8 +270,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hidden-files-in-a-scripts-home-are-dropped](hidden-files-in-a-scripts-home-are-dropped.md) | Hidden files in a script's home were dropped |
 | [host-list-pads-every-number](host-list-pads-every-number.md) | A list of machines padded every number |
 | [hung-coordinator-disk-stops-cluster](hung-coordinator-disk-stops-cluster.md) | A coordinator whose disk hung on a read stopped every client, and nobody took over |
+| [hung-digest-holds-fsck](hung-digest-holds-fsck.md) | `fsck` never ended if a namenode's disk hung while its digest was made |
 | [hung-disk-stalls-next-failover](hung-disk-stalls-next-failover.md) | A failover waited 30 s for a hung disk, beside two healthy namenodes |
-| [hung-flush-holds-commits](hung-flush-holds-commits.md) | A coordinator whose flush hangs stops all commits for 30 s (open) |
+| [hung-flush-holds-commits](hung-flush-holds-commits.md) | A coordinator whose flush hangs stops all commits for 30 s |
 | [hung-mount-on-a-file-stops-users-tasks](hung-mount-on-a-file-stops-users-tasks.md) | A mount that did not answer still hung the walk, unless it was listed as a folder |
 | [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
@@ -283,7 +284,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
-| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node join`, writes wait and the command cannot be run again (open) |
+| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node join`, writes wait and the command cannot be run again |
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
@@ -311,7 +312,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starves beside a busy rival (open) |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
-| [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent (open) |
+| [last-blocks-are-deleted-after-a-rollback](last-blocks-are-deleted-after-a-rollback.md) | A rollback that no running datanode can tell of raises no alarm (open) |
+| [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
@@ -412,7 +414,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
 | [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
-| [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start (open) |
+| [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
 | [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
@@ -545,7 +547,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
-| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up (open) |
+| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up |
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
@@ -584,12 +586,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [revived-folders-lose-their-coding](revived-folders-lose-their-coding.md) | `cp --at -r` dropped folders' coding and extended attributes |
 | [revived-name-is-not-seen-as-link](revived-name-is-not-seen-as-link.md) | A file of very many names was taken for dead, though a kept tree had just brought one back |
 | [revived-tree-gets-an-open-parent](revived-tree-gets-an-open-parent.md) | `cp --at -r` made a private parent open to all |
+| [revoked-name-reads-with-old-groups-in-a-restore](revoked-name-reads-with-old-groups-in-a-restore.md) | During a restore, the new holder of a name had the old holder's groups |
 | [revoked-reader-stops-others-following](revoked-reader-stops-others-following.md) | A revoked reader kept others from following a log |
 | [revoked-user-fails-others-writes](revoked-user-fails-others-writes.md) | A revoked user's descriptor fails others' stores (open) |
 | [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
 | [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
-| [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs (open) |
+| [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs |
+| [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |
@@ -648,7 +652,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
 | [slow-answer-shows-a-hole](slow-answer-shows-a-hole.md) | The reader of a removed file saw zeros, if the coordinator had been slow |
 | [slow-appends-outlast-a-tests-wait](slow-appends-outlast-a-tests-wait.md) | Two tests waited for more compaction than slow appends bring about |
-| [slow-link-never-catches-up](slow-link-never-catches-up.md) | A namenode never fetches a batch that takes over 30 s to cross its link (open) |
+| [slow-link-never-catches-up](slow-link-never-catches-up.md) | A namenode never fetches a batch that takes over 30 s to cross its link |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |
 | [slow-put-blames-the-coordinator](slow-put-blames-the-coordinator.md) | A put that could not reach a datanode blamed the coordinator |
@@ -727,7 +731,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tight-member-fills-its-disk-with-its-log](tight-member-fills-its-disk-with-its-log.md) | A namenode that rejoined on a tight disk filled it with its own log, for good |
 | [tight-namenode-fills-its-disk-as-it-starts](tight-namenode-fills-its-disk-as-it-starts.md) | A namenode with little room could fill its disk as it started, and stay out |
 | [tight-namenode-repeats-checkpoints](tight-namenode-repeats-checkpoints.md) | A namenode with almost no room took one checkpoint after another while a heavy load lasted |
-| [tight-namenode-stays-out](tight-namenode-stays-out.md) | Large commits fill a namenode that has little room, and it stays out (open) |
+| [tight-namenode-stays-out](tight-namenode-stays-out.md) | Large commits fill a namenode that has little room, and it stays out |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |

@@ -9,7 +9,7 @@ With no deadline, a disk that hangs would have held `fsck` for ever, so a nameno
 
 **Test.** `comparing_many_rows_may_take_longer_than_the_timeout` now polls for twice the timeout, where it used to claim ten million files and allow ten tries. `fsck_waits_for_a_comparison_that_outlasts_its_timeout` slows the disks in the simulator.
 
-**Cost.** A failover begins the comparison again. A disk that hangs after it has been read, while its digest is made, still holds `fsck` until that namenode stops.
+**Cost.** A failover begins the comparison again. A disk that hangs after it has been read, while its digest is made, [still held `fsck`](hung-digest-holds-fsck.md).
 
 **Attempt to break it.** None yet.
 

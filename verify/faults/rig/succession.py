@@ -10,9 +10,8 @@ from record import now
 from rig.faults import CATALOGUE, NAMENODES, Fault, crashed, separated
 from rig.interludes import administer
 
-BLACKOUT = "power cut on all nodes"
 # None of these harms a disk, since one namenode's may already be as good as lost.
-MEDDLING = ["kill", "restart", "pause", "power cut", "cut off", "cut one link", "partition", BLACKOUT]
+MEDDLING = ["kill", "restart", "pause", "power cut", "cut off", "cut one link", "partition", "power cut on all nodes"]
 
 
 def _try(scene: Any, words: list[str]) -> tuple[int | None, str]:
@@ -25,14 +24,7 @@ def _try(scene: Any, words: list[str]) -> tuple[int | None, str]:
     return code, said
 
 
-def _declare_lost_if_advised(scene: Any, name: str) -> None:
-    """A cold start waits for a dead namenode that is still listed, until an operator declares it lost."""
-    if any(f"declare-lost {name}`" in line for line in scene.cluster.status().get("advice", [])):
-        scene.victims.append(f"declare-lost {name}")
-        scene.load.program.run("admin", "declare-lost", name, timeout=HANG_S)
-
-
-def _change(scene: Any, words: list[str], after_each_try: Callable[[], None] = lambda: None, dead: str | None = None) -> bool:
+def _change(scene: Any, words: list[str], after_each_try: Callable[[], None] = lambda: None) -> bool:
     """Runs `pactfs node` as a fault strikes, and then again until it succeeds, as the runbook says."""
     faults = [it for it in CATALOGUE if it.name in MEDDLING and it.role in (None, "arbiter", *NAMENODES)]
     fault = scene.draw.choice([it for it in faults if it.is_possible(scene.cluster.features)])
@@ -50,8 +42,6 @@ def _change(scene: Any, words: list[str], after_each_try: Callable[[], None] = l
             after_each_try()
             if code == 0 or now() > deadline:
                 break
-            if dead and fault.name == BLACKOUT and meddling.done():
-                _declare_lost_if_advised(scene, dead)
             scene.hold(0.2, 0.5)
         meddling.result()
     if code != 0:
@@ -74,7 +64,7 @@ def _retire(scene: Any, node: Any, is_dead: bool) -> bool:
     if is_dead:
         cluster.nodes = others
         node.kill()
-    has_retired = _change(scene, ["retire", node.name], dead=node.name if is_dead else None)
+    has_retired = _change(scene, ["retire", node.name])
     cluster.nodes = others
     cluster.retired.append(node)
     return has_retired and _note_members(scene)

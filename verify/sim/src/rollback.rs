@@ -31,7 +31,14 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
     let writer = world.client(Role::User);
     writer.put(&old, "old".into()).await.map_err(text)?;
     until(world, "the blocks come to rest", async || world.check_blocks_at_rest()).await?;
-    let away = dice.percent(40).then(|| dice.pick(&datanodes)).inspect(|it| it.kill());
+    let mut away = Vec::from_iter(dice.percent(40).then(|| dice.pick(&datanodes)));
+    if let [first] = away[..]
+        && datanodes.len() >= 4
+        && dice.percent(60)
+    {
+        away.extend(datanodes.iter().filter(|it| it.name != first.name).take(datanodes.len().div_ceil(2) - 1));
+    }
+    away.iter().for_each(|it| it.kill());
     let older = namenode_disks(world);
 
     let fails_over = dice.percent(50);
@@ -41,7 +48,7 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
     writer.mkdir(&path("/later")).await.map_err(text)?;
     writer.put(&new, "new".into()).await.map_err(text)?;
     // A mark of a new view is durable at once. Any other is written after the next report.
-    let restarts_datanodes = away.is_some() || dice.percent(60);
+    let restarts_datanodes = !away.is_empty() || dice.percent(60);
     if restarts_datanodes && !fails_over {
         host.sleep(knobs.namenode.block_manager.heartbeat * 4 + SECOND).await;
     }
@@ -54,14 +61,24 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
             datanode.disk().with_image(|image| image.lose_power(dice));
         }
     }
-    tracing::info!(fails_over, restarts_datanodes, away = ?away.map(|it| it.name), "DRILL: restoring the namenodes");
+    tracing::info!(fails_over, restarts_datanodes, away = away.len(), "DRILL: restoring the namenodes");
     restore(world, older);
     drop(writer);
 
-    // One that knows nothing of the newer commits has the older rows to itself for a while.
-    if let Some(away) = away {
-        world.start(away.name);
-        world.client(Role::User).mkdir(&path("/meanwhile")).await.map_err(text)?;
+    // Those that know nothing of the newer commits have the older rows to themselves for a while.
+    let (up, down): (Vec<_>, Vec<_>) =
+        knobs.datanodes.iter().partition(|it| away.iter().any(|away| away.name == it.name));
+    let is_one_rack_down = down.iter().all(|it| it.rack == down[0].rack) && up.iter().all(|it| it.rack != down[0].rack);
+    let older_rows_serve = !up.is_empty() && (up.len() >= down.len() || is_one_rack_down);
+    if !away.is_empty() {
+        away.iter().for_each(|it| world.start(it.name));
+        match world.client(Role::User).mkdir(&path("/meanwhile")).await {
+            Ok(()) if older_rows_serve => world.count("older rows that served"),
+            Err(error) if !older_rows_serve && error.kind == ErrorKind::Unavailable => {}
+            other => {
+                return Err(format!("with {} of {} datanodes, a write gives {other:?}", away.len(), datanodes.len()));
+            }
+        }
         host.sleep(dice.millis(1..=10_000)).await;
     }
     datanodes.iter().for_each(|it| world.start(it.name));
@@ -103,7 +120,9 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
         })
         .await?;
         if let Response::RollbackLoss(Some(loss)) = ask(&operator, Request::RollbackLoss).await? {
-            away.ok_or_else(|| format!("the newer disks are taken for a rollback: {loss:?}"))?;
+            older_rows_serve
+                .then_some(())
+                .ok_or_else(|| format!("the newer disks are taken for a rollback: {loss:?}"))?;
             accept(world, *loss).await?;
         }
         if world.client(Role::User).read(&new).await.map_err(text)? != "new" {

@@ -56,6 +56,12 @@ impl Admin {
             {
                 Response::Waiting(self.rollbacks.advice().unwrap_or_default())
             }
+            // Putting the newer folders back would undo these.
+            Request::SetDraining { .. } | Request::Drain(_) | Request::Undrain(_) | Request::SetRack { .. }
+                if self.rollbacks.rollback().is_some() =>
+            {
+                return Err(Refusal::Busy(self.rollbacks.advice().unwrap_or_default()));
+            }
             Request::Fsck { id } => Response::Fsck(self.checker.poll(id, None).await?),
             Request::FsckTree { id, path } => Response::Fsck(self.checker.poll(id, Some(&path)).await?),
             Request::StartMaintenance(wish) => self.maintainer.start(wish).await?,

@@ -20,6 +20,7 @@ use crate::pass::{PassCursor, TopUp};
 use crate::rebalance::Rebalancer;
 use crate::registry::{Datanode, Presence, Registry};
 use crate::relief::Relief;
+use crate::rollback::RollbackGuard;
 use crate::verdicts::Reclaimer;
 
 #[derive(Clone, Copy)]
@@ -37,6 +38,7 @@ pub struct Evacuator {
     pub reclaimer: Arc<Reclaimer>,
     pub rebalancer: Arc<Rebalancer>,
     pub census: Arc<Census>,
+    pub rollbacks: Arc<RollbackGuard>,
 }
 
 impl Evacuator {
@@ -58,7 +60,8 @@ impl Evacuator {
 
     async fn write_off_overdue(self: &Arc<Self>) {
         let overdue = |this: &Self, datanode: &Datanode| datanode.is_overdue(&this.context.config);
-        if !self.registry.read().all().any(|datanode| overdue(self, datanode)) {
+        // A cold coordinator would no longer wait for their word.
+        if self.rollbacks.is_cold() || !self.registry.read().all().any(|datanode| overdue(self, datanode)) {
             return;
         }
         _ = self

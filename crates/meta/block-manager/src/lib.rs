@@ -130,7 +130,7 @@ use crate::spread::Spreader;
 use crate::streams::Streams;
 use crate::survey::Surveyor;
 use crate::sweep::Sweeper;
-pub use crate::takeovers::record_leap;
+pub use crate::takeovers::{broke_after, record_leap};
 use crate::transactions::Transactions;
 use crate::uncommitted::OpenBlocks;
 use crate::verdicts::Reclaimer;
@@ -216,7 +216,9 @@ impl BlockManager {
             host.spawn(maintainer.run()),
             host.spawn(part!(Leveller: context, registry, copier, rebalancer).run()),
             host.spawn(part!(RoomMaker: context, registry, copier).run()),
-            host.spawn(part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census).run()),
+            host.spawn(
+                part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census, rollbacks).run(),
+            ),
             host.spawn(
                 part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks)
                     .run(),

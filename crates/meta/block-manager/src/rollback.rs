@@ -5,7 +5,8 @@
 //! copy whose id [it leapt over](crate::takeovers), it records a [`Rollback`].
 //! From then on it orders no deletion on any datanode, and hands out no mark, so the newer folders can be put
 //! back as if nothing had happened. Only an administrator ends that. A new coordinator holds back in the same way until it
-//! has heard from every datanode that is up, so it does not matter which reports first.
+//! has heard from every datanode that is up, so it does not matter which reports first. A [cold](crate::takeovers) one also
+//! waits until [enough](are_enough_witnesses) are up.
 //!
 //! No ordinary fault can look the same: a mark names a decided batch, and every later coordinator holds all of those.
 //!
@@ -27,7 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::registry::Registry;
+use crate::registry::{Datanode, Presence, Registry};
 use crate::{restore, takeovers};
 
 /// At 64 MiB a block, this is 128 TiB.
@@ -53,8 +54,8 @@ impl RollbackRow {
 }
 
 /// Call this in the first batch of a reign that follows a break, at which commits may have been lost.
-pub fn record_break(draft: &mut Draft) {
-    takeovers::record_break(draft, RollbackRow::read(draft.view()).generation);
+pub fn record_break(draft: &mut Draft, inherited: Position) {
+    takeovers::record_break(draft, RollbackRow::read(draft.view()).generation, inherited);
 }
 
 /// Call this before a reign serves, until it returns false. It changes about `limit` rows of a backup that was just loaded.
@@ -68,7 +69,7 @@ pub fn prepare_restore(draft: &mut Draft, limit: usize) -> bool {
         let rollback = Rollback { newest, witness: NodeName::MIN, resumed_at: loaded.manifest.position };
         draft.set(Key::new(Table::Rollback), &RollbackRow { pending: row.pending.or(Some(rollback)), ..row });
         restore::set_stage(draft, RestoreStage::Unfinished);
-        record_break(draft);
+        record_break(draft, loaded.manifest.position);
     }
     true
 }
@@ -88,6 +89,20 @@ fn advice(view: ReadView, rollback: Rollback) -> String {
         "The restore of backup {name} is unfinished. Files can be read, but writes wait and no block is deleted until \
          `pactfs admin restore --finish`."
     )
+}
+
+/// Whether those that report can speak for the silent: these are no more than half, or are all in one place that is down.
+fn are_enough_witnesses<'a>(datanodes: impl Iterator<Item = &'a Datanode> + Clone) -> bool {
+    let counted = datanodes.clone().filter(|it| !it.row.written_off);
+    let (heard, silent): (Vec<_>, Vec<_>) = counted.partition(|it| it.presence == Presence::Reporting);
+    let is_one_outage = |place: fn(&Datanode) -> u64| {
+        let down = place(silent[0]);
+        silent.iter().all(|it| place(it) == down) && heard.iter().all(|it| place(it) != down)
+    };
+    if heard.is_empty() {
+        return datanodes.count() == 0;
+    }
+    silent.len() <= heard.len() || is_one_outage(|it| it.site.host) || is_one_outage(|it| it.site.rack)
 }
 
 #[derive(Default)]
@@ -226,12 +241,17 @@ impl RollbackGuard {
         self.began_cold && !self.has_heard_all()
     }
 
-    /// Whether each datanode has reported to this coordinator, or has been found silent.
+    /// Whether each datanode has reported to this coordinator, or has been found silent and can be done without.
     fn has_heard_all(&self) -> bool {
         if self.rollbacks.lock().has_heard_all {
             return true;
         }
-        let has_heard_all = self.registry.read().require_all_heard().is_ok();
+        // Once the alarm is raised there is nothing more to wait for.
+        let needs_witnesses = self.began_cold && self.rollback().is_none();
+        let registry = self.registry.read();
+        let has_heard_all =
+            registry.require_all_heard().is_ok() && (!needs_witnesses || are_enough_witnesses(registry.all()));
+        drop(registry);
         if has_heard_all && !std::mem::replace(&mut self.rollbacks.lock().has_heard_all, true) && self.began_cold {
             drop(self.context.coordinator.sequence(Box::new(takeovers::record_all_heard)));
         }

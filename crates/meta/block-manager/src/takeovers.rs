@@ -4,15 +4,15 @@
 //! copy whose id was leapt over proves a rollback. It is as durable as the copy itself, whichever release stored it.
 //!
 //! Rows can only have been lost at a *break*: a view that no living process connects with the one before. The coordinator
-//! is then *cold*, and commits nothing for users until it has heard the datanodes. If it fails first, so is its successor.
+//! is then *cold*, and neither reads nor commits for users until it has heard the datanodes. If it fails first, so is its successor.
 //!
-//! These rows are written in every format, since older programs never read them.
+//! The rows of leaps and of the last break are written in every format, since older programs never read them.
 
 use std::ops::Range;
 
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::history::{BatchId, HistoryMark};
-use pactfs_types::{Position, TxnId};
+use pactfs_types::{Format, Position, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// Since format 3.
@@ -39,6 +39,11 @@ fn leaps_key() -> Key {
     Key::new(Table::Rollback).with(1u8)
 }
 
+/// Its row is empty. Since format 6.
+fn resumption_key(inherited: Position) -> Key {
+    Key::new(Table::Rollback).with(3u8).with(inherited.0)
+}
+
 fn last_break(view: ReadView) -> LastBreak {
     view.get(&break_key()).unwrap_or_default()
 }
@@ -47,8 +52,16 @@ pub fn is_cold(view: ReadView) -> bool {
     last_break(view).is_cold
 }
 
-pub fn record_break(draft: &mut Draft, generation: u32) {
+pub fn record_break(draft: &mut Draft, generation: u32, inherited: Position) {
     draft.set(break_key(), &LastBreak { generation, is_cold: true });
+    if draft.view().format_in_force() >= Some(Format(6)) {
+        draft.set(resumption_key(inherited), &());
+    }
+}
+
+/// Whether a reign that followed a break went on from exactly this position.
+pub fn broke_after(view: ReadView, position: Position) -> bool {
+    view.row(&resumption_key(position)).is_some()
 }
 
 pub fn record_all_heard(draft: &mut Draft) {

@@ -267,10 +267,15 @@ impl Member {
         self.is_full = false;
     }
 
-    /// Catch-up takes one step at a time, each from a log that is at rest. A trial of the disk does not stir it.
+    /// Catch-up takes one step at a time, each from a log that is at rest.
     pub fn can_catch_up(&self) -> bool {
+        self.is_at_rest() && self.fitness().can_write()
+    }
+
+    /// A trial of the disk does not stir the log.
+    pub fn is_at_rest(&self) -> bool {
         let is_trial = |(write, _): &(LogWrite, _)| matches!(write, LogWrite::Promise(_)) && self.owes_reply.is_none();
-        self.writes.iter().all(is_trial) && self.fitness().can_write()
+        self.writes.iter().all(is_trial) && !self.is_importing
     }
 
     /// Adds batches that are known to be decided.

@@ -48,6 +48,7 @@ use crate::{Epoch, MEMBERS_MIN, Message, Process, Standing, Tail, View, cover};
 pub struct Election {
     pub round: Option<Proposal>,
     pub attempts: u64,
+    pub attempt_began: Duration,
     /// Attempts that have failed since a view was last seen to work, and how many of them timed out.
     pub failures: u32,
     pub timeouts: u32,

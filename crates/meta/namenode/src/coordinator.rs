@@ -82,6 +82,7 @@ impl Coordinator {
 
     /// Waits until a transaction's request may begin. Those that commit and those that only run steps queue apart.
     pub async fn admit(&self, applicant: Applicant<'_>, user: &User, commits: bool) -> Result<Permit, Refusal> {
+        self.check_witnessed()?;
         if commits {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
@@ -103,11 +104,17 @@ impl Coordinator {
         }
     }
 
-    /// What users commit on older rows would be lost when the newer ones are put back. Sessions go on, so that they can read.
-    pub fn check_no_rollback(&self) -> Result<(), Refusal> {
+    /// Refuses while the rows may be old ones, and the datanodes have had no chance to raise the alarm.
+    pub fn check_witnessed(&self) -> Result<(), Refusal> {
         if self.block_manager.is_cold() {
             return Err(Refusal::Busy("the namenodes have just started, and wait to hear from the datanodes".into()));
         }
+        Ok(())
+    }
+
+    /// What users commit on older rows would be lost when the newer ones are put back. Sessions go on, so that they can read.
+    pub fn check_no_rollback(&self) -> Result<(), Refusal> {
+        self.check_witnessed()?;
         self.block_manager.advice_on_rollback().map_or(Ok(()), |advice| Err(Refusal::Busy(advice)))
     }
 
@@ -116,6 +123,11 @@ impl Coordinator {
         if let Some(advice) = self.block_manager.advice_on_rollback() {
             (status.writable, status.is_rolled_back) = (false, true);
             status.advice.insert(0, advice);
+        }
+        if self.block_manager.is_cold() {
+            let advice = "Reads and writes wait to hear from the datanodes, since only they can tell whether the namenodes have \
+                          started on old disks. Start at least half of them, or `pactfs admin forget` those that are gone.";
+            status.advice.push(advice.to_owned());
         }
         let foreign = self.foreign_datanodes.lock().clone();
         if let Some(first) = foreign.first() {

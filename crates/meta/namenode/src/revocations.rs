@@ -4,14 +4,15 @@
 //! that a failover could still abort.
 //!
 //! A restored store lacks what was revoked after its backup. Until that restore is finished, the datanodes' lists count too.
+//! The same holds after a rollback, or a restore that was given up, for what two datanodes agree on.
 
 use std::collections::BTreeMap;
 
 use pactfs_namespace::ReadView;
 use pactfs_net::RevocationList;
 use pactfs_store::Store;
-use pactfs_types::KeyGeneration;
-use pactfs_types::accounts::Revocations;
+use pactfs_types::accounts::{Revocations, check_account_name};
+use pactfs_types::{Identity, KeyGeneration, NodeName, Role};
 use parking_lot::Mutex;
 
 use crate::registry;
@@ -22,17 +23,49 @@ pub(crate) struct StoredRevocations {
     merged_up_to: Mutex<Option<KeyGeneration>>,
     /// By the datanode that has sent each.
     remembered: Mutex<BTreeMap<String, Revocations>>,
+    recorded: Mutex<Revocations>,
+    /// What each datanode knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
+    unrecorded: Mutex<BTreeMap<String, Revocations>>,
 }
 
 impl StoredRevocations {
     pub fn new(list: RevocationList, store: Store) -> Self {
-        Self { list, store, merged_up_to: Mutex::default(), remembered: Mutex::default() }
+        let (merged_up_to, remembered, recorded, unrecorded) = Default::default();
+        Self { list, store, merged_up_to, remembered, recorded, unrecorded }
     }
 
     pub fn hear_datanode(&self, name: &str, remembered: Revocations) {
+        self.unrecorded.lock().entry(name.to_owned()).or_insert_with(|| self.less_recorded(remembered.clone()));
         if ReadView::newest(&self.store).filesystem().is_none() || self.is_restoring() {
             self.remembered.lock().entry(name.to_owned()).or_default().merge(remembered);
         }
+    }
+
+    fn less_recorded(&self, mut list: Revocations) -> Revocations {
+        let recorded = self.recorded.lock();
+        list.users.retain(|name, it| {
+            check_account_name(name).is_ok() && *it > recorded.users.get(name).copied().unwrap_or_default()
+        });
+        list.nodes.retain(|name, _| name.parse::<NodeName>().is_ok() && !recorded.nodes.contains_key(name));
+        list
+    }
+
+    /// What the rows have yet to revoke. It takes the word of two datanodes, since one's key may be a thief's.
+    pub fn unrecorded(&self) -> Revocations {
+        let in_both = |ours: &BTreeMap<String, KeyGeneration>, theirs: &BTreeMap<_, _>| {
+            ours.iter().filter_map(|(name, it)| Some((name.clone(), *it.min(theirs.get(name)?)))).collect()
+        };
+        let (mut seen, mut agreed) = (Revocations::default(), Revocations::default());
+        for (name, list) in &*self.unrecorded.lock() {
+            if self.list.check(&Identity::new(Role::Datanode, name)).is_ok() {
+                agreed.merge(Revocations {
+                    users: in_both(&list.users, &seen.users),
+                    nodes: in_both(&list.nodes, &seen.nodes),
+                });
+                seen.merge(list.clone());
+            }
+        }
+        self.less_recorded(agreed)
     }
 
     pub fn has_heard(&self, datanode: &str) -> bool {
@@ -56,12 +89,18 @@ impl StoredRevocations {
         if self.is_restoring() {
             self.list.merge(self.remembered());
         }
+        let users = self.unrecorded().users;
+        if !users.is_empty() {
+            self.list.merge(Revocations { users, ..Revocations::default() });
+        }
         let mut merged_up_to = self.merged_up_to.lock();
         let last = Some(registry::last_generation(ReadView::newest(&self.store)));
         if *merged_up_to != last {
             // The batch that wrote that row may not be whole yet.
             self.store.finish_applying();
-            self.list.merge(registry::revocations(ReadView::newest(&self.store)));
+            let stored = registry::revocations(ReadView::newest(&self.store));
+            self.recorded.lock().clone_from(&stored);
+            self.list.merge(stored);
             *merged_up_to = last;
         }
     }

@@ -95,7 +95,9 @@ pub(crate) fn may_not(peer: &Identity) -> Error {
 fn own_rights(view: ReadView, holder: &Identity) -> Result<User, Error> {
     let user = holder.user().ok_or_else(|| may_not(holder))?;
     match (!user.superuser).then(|| registry::account(view, &user.name)).flatten() {
-        Some(account) if holder.generation < account.generation => Err(Error::revoked(&user.name)),
+        Some(account) if account.is_revoked || holder.generation < account.generation => {
+            Err(Error::revoked(&user.name))
+        }
         Some(account) => Ok(User { groups: account.groups, ..user }),
         None => Ok(user),
     }

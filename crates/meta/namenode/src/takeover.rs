@@ -41,6 +41,7 @@ impl Coordinator {
         config: Arc<Config>,
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let store = &leadership.store()?;
+        let inherited = store.applied();
         let known = pactfs_net::formats::known();
         if let Some(Err(why)) = ReadView::newest(store).format_in_force().map(|it| known.check("the cluster", it)) {
             host.halt(&why);
@@ -71,7 +72,7 @@ impl Coordinator {
             while pipeline.submit(move |draft| pactfs_block_manager::prepare_restore(draft, rows)).await? {}
         }
         if leadership.follows_a_break() {
-            pipeline.submit(pactfs_block_manager::record_break).await?;
+            pipeline.submit(move |draft| pactfs_block_manager::record_break(draft, inherited)).await?;
         }
         let last_earlier_session = SessionId(host.leap_from(txn_table::last_session(ReadView::newest(store)).0));
         drop(pipeline.submit(move |draft| txn_table::leap(draft, last_earlier_session)));

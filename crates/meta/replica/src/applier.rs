@@ -129,12 +129,14 @@ pub async fn flush_and_trim(shared: Arc<ReplicaState>) {
         if bytes >= config.flush_bytes {
             shared.with(|core| core.brake.begin_flush(bytes, began));
         }
+        let turn = shared.flush_lock.lock().await;
         let flushing = shared.blocking(move |ReplicaState { store, log, .. }| {
             let flushed = if store.flushed() < store.applied() { store.flush().map(drop) } else { Ok(()) };
             log.trim(|| store.flushed(), &others, flushed.is_err())?;
             flushed
         });
         let flushed = shared.timed(&spent.flushing_us, flushing).await;
+        drop(turn);
         shared.with(|core| core.brake.end_flush(flushed.is_ok(), host.now()));
         match flushed {
             Ok(()) => {

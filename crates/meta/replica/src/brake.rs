@@ -16,6 +16,11 @@ const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A flush that is this many times slower than the last has more than a slow disk behind it.
 const HUNG_SLOWDOWN: f64 = 4.0;
 
+/// How hard the brake acts: from 0, up to a quarter of the limit, to 1 at the limit.
+pub fn pressure(unflushed_bytes: u64, limit: u64) -> f64 {
+    ((4.0 * unflushed_bytes as f64 / limit as f64 - 1.0) / 3.0).clamp(0.0, 1.0)
+}
+
 #[derive(Default)]
 pub struct WriteThrottle {
     /// Of the last flush.
@@ -48,7 +53,7 @@ impl WriteThrottle {
 
     /// The pause for adding `bytes` to a store that then holds `unflushed_bytes` of its `limit`.
     pub fn pause(&self, bytes: u64, unflushed_bytes: u64, limit: u64, now: Instant) -> Duration {
-        let pressure = ((4.0 * unflushed_bytes as f64 / limit as f64 - 1.0) / 3.0).clamp(0.0, 1.0);
+        let pressure = pressure(unflushed_bytes, limit);
         let seconds_per_byte = self.flush_seconds_per_byte.max(self.seconds_per_byte_so_far(now));
         Duration::from_secs_f64(bytes as f64 * seconds_per_byte * pressure * SLOWDOWN_MAX).min(PAUSE_MAX)
     }

@@ -74,33 +74,42 @@ impl PeerCaller {
     }
 
     /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop, or if
-    /// we are catching up and its disk hangs.
+    /// we are catching up and its disk hangs. But an answer that is arriving is never given up.
     pub async fn call(&mut self, request: &Request, limit: Duration) -> Option<Response> {
-        let Self { shared, peer, connection, call } = self;
+        let Self { shared, peer, connection: Connection { sender, receiver, .. }, call } = self;
+        let (host, settings) = (&shared.host, &shared.config.settings);
         *call += 1;
         let frame = Frame { call: *call, head: wire::encode(request), ..Frame::default() };
         let repeating = async {
-            let is_worth_asking =
-                || shared.with(|core| core.node.hears(*peer) && !core.node.should_leave_source(*peer));
+            let began = host.now();
+            let is_worth_asking = || {
+                let is_peer_well = shared.with(|core| core.node.hears(*peer) && !core.node.should_leave_source(*peer));
+                sender.is_slow() || (is_peer_well && host.now() - began < limit)
+            };
             for attempt in (1..).take_while(|_| is_worth_asking()) {
-                if connection.sender.has_room() {
-                    connection.sender.send(frame.clone());
+                if sender.has_room() {
+                    sender.send(frame.clone());
                 }
-                shared.host.sleep(shared.config.settings.resend * attempt.min(5)).await;
+                host.sleep(settings.resend * attempt.min(5)).await;
             }
         };
         let answer = async {
             loop {
-                let answer = connection.receiver.receive().await?;
+                let answer = receiver.receive().await?;
                 if answer.call == frame.call {
                     return wire::decode(&answer.head).ok();
                 }
             }
         };
-        tokio::select! {
+        let answer = tokio::select! {
             biased;
-            answer = answer => answer,
-            _ = shared.host.timeout(limit, repeating) => None,
+            answer = answer => answer?,
+            () = repeating => return None,
+        };
+        // It may have crowded the heartbeats out, and the state machine takes nothing from a peer that is out of reach.
+        while sender.is_slow() && !shared.with(|core| core.node.reaches(*peer)) {
+            host.sleep(settings.tick).await;
         }
+        Some(answer)
     }
 }

@@ -9,6 +9,9 @@
 //! room for, and take a checkpoint in place of a longer one. Under load that leaves a backlog too, and another would gain
 //! little. So after one we go on with less room, and without even that we say how much we need, and wait.
 //!
+//! Large batches can still fill the disk, so that nothing can be flushed or trimmed. While the others serve without us, we then
+//! give up both the store and the log, and begin again.
+//!
 //! A checkpoint destroys our store, so its source must first find our last batch in its own [`lineage`].
 
 use std::io;
@@ -33,12 +36,21 @@ const PAGES_AHEAD: usize = 16;
 /// About the most disk that a byte of a batch takes: in the log, in half-empty pages, and as the version that it replaces.
 const DISK_BYTES_PER_BYTE: u64 = 4;
 const ROOM_LOOKS_MAX: u32 = 60;
+/// A full disk is tried so often before we give up what it holds.
+const FULL_LOOKS_MAX: u32 = 10;
 
 pub async fn keep_up(shared: Arc<ReplicaState>) {
     let (host, settings) = (&shared.host, &shared.config.settings);
     let mut caller: Option<PeerCaller> = None;
     let (mut last_used, mut is_first) = (host.now(), true);
+    let mut had_room_at = host.now();
     loop {
+        if !shared.log.is_full() {
+            had_room_at = host.now();
+        } else if host.now() - had_room_at > shared.config.full_retry * FULL_LOOKS_MAX {
+            unclog(&shared).await;
+            had_room_at = host.now();
+        }
         shared.with(|core| core.has_fresh_store &= !core.node.is_member());
         let Some((source, ours)) = shared.with(|core| core.node.catch_up_source()) else {
             // Between two pieces we wait here for the disk. Hanging up lets the source trim its log.
@@ -198,15 +210,52 @@ async fn keep_undecided(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, our
     None
 }
 
+/// Empties a full disk, if a checkpoint would leave it room enough to go on.
+async fn unclog(shared: &Arc<ReplicaState>) -> Option<()> {
+    let ReplicaState { log, store, config, .. } = &**shared;
+    // What is unflushed stands for the room that a failed flush has taken.
+    let spent_bytes = log.disk_bytes() + store.reusable_bytes() + store.unflushed_bytes();
+    (spent_bytes >= 2 * config.fetch_bytes as u64 * DISK_BYTES_PER_BYTE).then_some(())?;
+    let (source, ours) = shared.with(|core| core.node.source_given_room().filter(|_| core.node.is_outlived()))?;
+    let mut caller = PeerCaller::dial(shared, source).await?;
+    let last = shared.blocking(move |shared| lineage::recall(&shared.store, ours.decided)).await;
+    let kinship = caller.call(&Request::Kinship(last), config.fetch_timeout).await?;
+    matches!(kinship, Response::Kinship(Kinship::Held)).then_some(())?;
+    keep_undecided(shared, &mut caller, &ours).await?;
+    make_room(shared, &ours).await;
+    Some(())
+}
+
 /// Two stores do not fit on this disk. Ours may go if it is not the last copy of anything.
 async fn make_room(shared: &Arc<ReplicaState>, ours: &Standing) {
     if shared.with(|core| core.node.is_outlived()) {
         aside::settle_by_asking(shared).await;
+        let _no_flush = shared.flush_lock.lock().await;
         if ours.decided.position > Position(0) && shared.with(|core| core.node.begin_emptying(ours)) {
             tracing::warn!("giving up the old store, to make room for the checkpoint");
-            _ = replace_store(shared, Mark::default(), |store| store.wipe()).await;
+            let is_empty = empty_store(shared).await;
+            end_import(shared, is_empty.then(Mark::default));
+            shared.with(|core| core.node.end_lacking_room());
         }
     }
+}
+
+/// Even an empty store needs a little room beside the old one. If there is none, the log goes first.
+async fn empty_store(shared: &Arc<ReplicaState>) -> bool {
+    let wipe = async || try_replacing(shared, Mark::default(), |store| store.wipe()).await.is_ok();
+    if wipe().await {
+        return true;
+    } else if shared.log.disk_bytes() < shared.config.fetch_bytes as u64 {
+        return false;
+    }
+    if let Err(error) = shared.blocking(|shared| shared.log.discard()).await {
+        shared.host.halt(&format!("cannot remove the log: {error}"));
+    }
+    // There is no way back, since this disk no longer holds what we have voted for.
+    while !(shared.with(|core| core.node.is_outlived()) && wipe().await) {
+        shared.host.sleep(shared.config.full_retry).await;
+    }
+    true
 }
 
 /// Catching up needs more than `tried_bytes`. Each checkpoint fills our disk and burdens its source, so we say that we are
@@ -301,6 +350,16 @@ pub async fn replace_store(
     mark: Mark,
     replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
+    let replaced = try_replacing(shared, mark, replace).await;
+    end_import(shared, replaced.is_ok().then_some(mark));
+    replaced
+}
+
+async fn try_replacing(
+    shared: &Arc<ReplicaState>,
+    mark: Mark,
+    replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
     shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
     let _held = shared.store_lock.lock().await;
     let replacing = shared.blocking(move |ReplicaState { log, store, .. }| {
@@ -315,13 +374,17 @@ pub async fn replace_store(
     if let Some(error) = replaced.as_ref().err().filter(|error| !is_full(error)) {
         shared.host.halt(&format!("cannot replace the store: {error}"));
     }
+    replaced
+}
+
+/// The store now stands at `mark`, or with `None` is as it was.
+fn end_import(shared: &ReplicaState, mark: Option<Mark>) {
     shared.with(|core| {
-        core.node.end_import(replaced.is_ok().then_some(mark));
+        core.node.end_import(mark);
         core.set_applied(shared.store.applied());
-        if replaced.is_ok() {
+        if let Some(mark) = mark {
             core.findings.note_import();
             core.has_fresh_store = mark.position > Position(0);
         }
     });
-    replaced
 }

@@ -85,8 +85,19 @@ impl Leadership {
         }
 
         let ours = shared.host.blocking(move || ours.digest());
-        let theirs = ask_all(&mut callers, Request::Digest, Duration::MAX).await;
-        let mut digests = vec![(me, ours.await)];
+        // A digest may take any time. But a member whose disk hangs meanwhile leaves the view.
+        let compared = Vec::from_iter(callers.iter().map(|it| it.peer).chain([me]));
+        let one_has_left = async {
+            while compared.iter().all(|name| self.members().contains(name)) {
+                shared.host.sleep(shared.config.settings.resend).await;
+            }
+        };
+        let (ours, theirs) = tokio::select! {
+            biased;
+            digests = join(ours, ask_all(&mut callers, Request::Digest, Duration::MAX)) => digests,
+            () = one_has_left => return Err(failed()),
+        };
+        let mut digests = vec![(me, ours)];
         for (caller, answer) in callers.iter().zip(theirs) {
             let Some(Response::Digest(digest)) = answer else { return Err(failed()) };
             digests.push((caller.peer, digest));

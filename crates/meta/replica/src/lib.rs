@@ -28,6 +28,7 @@ mod shortcut;
 mod source;
 mod stored_list;
 mod tenure;
+mod watchdog;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -35,7 +36,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use pactfs_commit::NamenodeMachine;
+use pactfs_commit::{Mark, NamenodeMachine};
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_net::KnownNamenodes;
 use pactfs_store::Store;
@@ -138,6 +139,24 @@ impl Replica {
         self.shared.with(|core| core.node.status())
     }
 
+    /// The name of each `log/*.cut` that has batches which the store lacks, and the position of the last that they share.
+    pub fn cuts(&self) -> Vec<(String, Position)> {
+        let is_held = |mark: &Mark| lineage::mark_at(&self.shared.store, mark.position) == Some(*mark);
+        let parting = |(name, marks): (String, Arc<[Mark]>)| {
+            let (held, lacking) = marks.split_at(marks.partition_point(is_held));
+            lacking.first().and(held.last()).map(|last| (name, last.position))
+        };
+        self.shared.log.cuts.all().into_iter().filter_map(parting).collect()
+    }
+
+    /// Waits until the store has applied whatever the log has in the place of cut batches.
+    pub async fn await_cuts_settled(&self) {
+        let log = &self.shared.log;
+        let is_replaced = |mark: &&Mark| log.mark_at(mark.position).is_some_and(|ours| ours != **mark);
+        let last = log.cuts.all().values().filter_map(|marks| Some(marks.iter().find(is_replaced)?.position)).max();
+        self.shared.until(|core| (Some(core.applied()) >= last).then_some(())).await;
+    }
+
     pub fn figures(&self) -> Replicating {
         let (spent, awaited) = (&self.shared.spent, self.shared.with(|core| core.node.votes_awaited()));
         Replicating {
@@ -167,6 +186,11 @@ impl Replica {
     /// Begins to load a backup of this position beside the store, with some unversioned rows `added`.
     pub async fn begin_load(&self, position: Position, added: BTreeMap<RowKey, RowValue>) -> Result<Load, Refusal> {
         Load::begin(self.shared.clone(), position, added).await
+    }
+
+    /// Whether the store came from a backup whose restore is finished. Views then form without a namenode that holds the old one.
+    pub fn set_restored(&self, is_restored: bool) {
+        self.shared.with(|core| core.node.set_restored(is_restored));
     }
 
     /// Lets views form without this namenode, or with `None` withdraws that. It is enough to tell one namenode that can

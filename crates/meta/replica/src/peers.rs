@@ -301,6 +301,8 @@ impl Peers {
         let (is_namenode, mut parted) =
             (connection.peer.role == Role::Namenode, pin!(self.parted_from(&connection.peer)));
         let mut session = N::Inbound::default();
+        // The last call that was answered, and the bulk that the connection had carried before.
+        let mut answered = (ONE_WAY, 0);
         let (mut idle, mut has_spoken) = (self.host.sleep(self.config.idle_timeout), false);
         loop {
             let frame = tokio::select! {
@@ -319,8 +321,14 @@ impl Peers {
             let Some(frame) = frame else { return };
             has_spoken = true;
             if frame.call != ONE_WAY && is_namenode {
-                if let Some(answer) = node.answer(&mut session, frame).await.filter(|_| connection.sender.has_room()) {
-                    connection.sender.send(answer);
+                let sender = &connection.sender;
+                // A large answer that has gone out will arrive, and a second copy would only hold up the next.
+                if answered.0 == frame.call && answered.1 != sender.bulk_bytes() {
+                    continue;
+                }
+                if let Some(answer) = node.answer(&mut session, frame).await.filter(|_| sender.has_room()) {
+                    answered = (answer.call, sender.bulk_bytes());
+                    sender.send(answer);
                 }
                 continue;
             }

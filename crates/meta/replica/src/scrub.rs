@@ -92,6 +92,7 @@ pub async fn look(shared: &Arc<ReplicaState>) -> Condition {
 pub async fn look_forever(shared: Arc<ReplicaState>) {
     let mut may_hold_damaged = true;
     loop {
+        _ = shared.blocking(|shared| shared.log.look_for_cuts()).await;
         let is_sound = look(&shared).await == Condition::Sound;
         let (has_rejoined, is_outlived, damage) =
             shared.with(|core| (core.node.has_rejoined(), core.node.is_outlived(), core.node.damage()));

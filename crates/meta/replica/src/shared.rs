@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_commit::{Effect, Event, LogWrite, Mark, Message, NamenodeMachine, Settings};
+use pactfs_commit::{Effect, Event, LogWrite, Mark, Message, NamenodeMachine};
 use pactfs_host::Host;
 use pactfs_store::Store;
 use pactfs_types::{NodeName, Position};
@@ -20,9 +19,7 @@ use crate::log::DiskLog;
 use crate::peers::Peers;
 use crate::shortcut::Shortcut;
 use crate::tenure::{Deposed, Tenure};
-
-/// A read hangs once it has taken this many times what counts as a stalled write.
-const HUNG_READ_STALLS: u32 = 4;
+use crate::watchdog::Watchdog;
 
 pub struct ReplicaState {
     pub host: Host,
@@ -43,6 +40,8 @@ pub struct ReplicaState {
     pub progress: Notify,
     /// Held while the store is replaced or frozen, so that a checkpoint is always paired with its own log's mark.
     pub store_lock: tokio::sync::Mutex<()>,
+    /// Held through a flush, which would take any room that is being made for something else.
+    pub flush_lock: tokio::sync::Mutex<()>,
     pub compare_lock: tokio::sync::Mutex<()>,
     pub spent: Spent,
 }
@@ -73,8 +72,7 @@ pub struct Core {
     pub has_fresh_store: bool,
     pub brake: WriteThrottle,
     pub findings: Findings,
-    /// The store's oldest read, and for how long it has been that.
-    oldest_read: Option<(u64, Duration)>,
+    watchdog: Watchdog,
     applied: Position,
     tenure: Option<Arc<Tenure>>,
     is_tenure_claimed: bool,
@@ -105,7 +103,7 @@ impl ReplicaState {
             has_fresh_store: false,
             brake: WriteThrottle::default(),
             findings: Findings::default(),
-            oldest_read: None,
+            watchdog: Watchdog::default(),
             applied: store.applied(),
             tenure: None,
             is_tenure_claimed: false,
@@ -129,6 +127,7 @@ impl ReplicaState {
             wake_flusher,
             progress,
             store_lock,
+            flush_lock: Default::default(),
             compare_lock,
             spent,
         }
@@ -192,14 +191,8 @@ impl ReplicaState {
     pub fn step(&self, event: Event) {
         self.with(|core| {
             let is_tick = matches!(event, Event::Tick { .. });
-            if is_tick {
-                // Counted in ticks, so that a pause of the whole process accuses no disk.
-                let Settings { tick, stall, .. } = self.config.settings;
-                let age = |read| core.oldest_read.filter(|(was, _)| *was == read).map_or(tick, |(_, age)| age + tick);
-                core.oldest_read = self.store.oldest_read().map(|read| (read, age(read)));
-                if core.oldest_read.is_some_and(|(_, age)| age > stall.saturating_mul(HUNG_READ_STALLS)) {
-                    core.node.note_hung_store("read");
-                }
+            if is_tick && let Some(operation) = core.watchdog.tick(&self.store, &self.config) {
+                core.node.note_hung_store(operation);
             }
             core.node.step(event);
             if let Some(tenure) = core.tenure.as_ref().filter(|_| is_tick) {

@@ -4,7 +4,8 @@ mod harness;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use harness::{ARBITERS, Cluster, NAMENODES, batch, commit};
@@ -248,6 +249,44 @@ fn a_coordinator_whose_flush_hangs_stands_down() {
     });
 }
 
+/// It must not wait for `vote_timeout`, whether the brake is slowing commits or the limit has stopped them.
+#[test]
+fn a_coordinator_whose_store_cannot_sync_stands_down_once_that_holds_commits_back() {
+    for (unflushed_bytes_max, batch_bytes) in [(16 << 10, 32 << 10), (4 << 20, 2 << 20)] {
+        let mut config = Config { unflushed_bytes_max, ..Config::default() };
+        config.settings.vote_timeout = Duration::from_secs(3600);
+        run_with(config, async |trial| {
+            let [leader, ..] = trial.cluster.whole().await;
+            let (hangs, (_, reign)) = (trial.cluster.nodes[&leader].hangs.clone(), trial.cluster.leader().await);
+            hangs.syncs.store(true, Ordering::Relaxed);
+            commit(&trial.cluster.leaderships, batch("large", batch_bytes)).await;
+            trial.write(3).await;
+            reign.deposed().await;
+            hangs.syncs.store(false, Ordering::Relaxed);
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_outlasts_the_timeout_on_a_slow_link_is_fetched_and_sent_once() {
+    const BATCH_BYTES: usize = 3 << 20;
+    run_with(Config { fetch_timeout: Duration::from_secs(2), ..Config::default() }, async |trial| {
+        trial.cluster.kill("nn3");
+        commit(&trial.cluster.leaderships, batch("after the failover", 1)).await;
+        commit(&trial.cluster.leaderships, batch("large", BATCH_BYTES)).await;
+        // These would queue behind a second copy.
+        trial.write(40).await;
+        let bytes = Arc::<AtomicUsize>::default();
+        for source in &mut trial.cluster.config.roster.namenodes[..2] {
+            source.peer_addr =
+                harness::slow_link::relay(source.peer_addr.clone(), BATCH_BYTES / 6, bytes.clone()).await;
+        }
+        trial.cluster.start_node("nn3");
+        trial.cluster.whole().await;
+        assert!(bytes.load(Ordering::Relaxed) < 2 * BATCH_BYTES, "{bytes:?} bytes were sent");
+    });
+}
+
 #[test]
 fn a_cold_start_keeps_every_commit_although_the_first_in_line_is_empty() {
     run(async |trial| {
@@ -322,27 +361,43 @@ fn stores_that_differ_are_found_out() {
     });
 }
 
+/// After a restart with nothing to replay, a store has only the root of each tree in memory.
+async fn restart_uncached(trial: &mut Trial) {
+    for row in 0..10 {
+        commit(&trial.cluster.leaderships, batch(&format!("large {row}"), 3000)).await;
+    }
+    trial.check().await;
+    for (_, store) in trial.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {
+        until(|| store.flushed() == store.applied()).await;
+    }
+    NAMENODES.iter().for_each(|name| trial.cluster.kill(name));
+    NAMENODES.iter().for_each(|name| trial.cluster.start_node(name));
+}
+
+#[test]
+fn a_comparison_ends_though_a_disk_hangs_while_its_digest_is_made() {
+    run_with(Config { flush_interval: Duration::from_millis(20), ..Config::default() }, async |trial| {
+        restart_uncached(trial).await;
+        let [_, member, _] = trial.cluster.whole().await;
+        let hangs = &trial.cluster.nodes[&member].hangs;
+        hangs.reads_of_one_page.store(true, Ordering::Relaxed);
+        assert!(trial.cluster.leader().await.1.compare_replicas().await.unwrap_err().message.contains("not every"));
+        hangs.reads_of_one_page.store(false, Ordering::Relaxed);
+    });
+}
+
 #[test]
 fn a_coordinator_whose_read_hangs_hands_over() {
     run_with(Config { flush_interval: Duration::from_millis(20), ..Config::default() }, async |trial| {
-        // After a restart with nothing to replay, a store has only the root of each tree in memory.
-        for row in 0..10 {
-            commit(&trial.cluster.leaderships, batch(&format!("large {row}"), 3000)).await;
-        }
-        trial.check().await;
-        for (_, store) in trial.cluster.nodes.values().filter_map(|node| node.namenode.as_ref()) {
-            until(|| store.flushed() == store.applied()).await;
-        }
-        NAMENODES.iter().for_each(|name| trial.cluster.kill(name));
-        NAMENODES.iter().for_each(|name| trial.cluster.start_node(name));
+        restart_uncached(trial).await;
         trial.cluster.whole().await;
         let (name, reign) = trial.cluster.leader().await;
         let node = &trial.cluster.nodes[&name];
-        node.is_hung.store(true, Ordering::Relaxed);
+        node.hangs.reads.store(true, Ordering::Relaxed);
         let store = node.namenode.clone().unwrap().1;
         let reading = std::thread::spawn(move || store.checkpoint().digest());
         reign.deposed().await;
-        node.is_hung.store(false, Ordering::Relaxed);
+        node.hangs.reads.store(false, Ordering::Relaxed);
         reading.join().unwrap();
     });
 }

@@ -151,6 +151,11 @@ impl Store {
         self.0.view.load().base.snapshot().oldest_read()
     }
 
+    /// The same for writes and syncs.
+    pub fn oldest_write(&self) -> Option<u64> {
+        self.0.view.load().base.snapshot().oldest_write()
+    }
+
     /// Whether a restart would find the database that we are writing to. Blocks.
     pub fn is_in_place(&self) -> bool {
         let snapshot = self.0.view.load().base.snapshot().clone();

@@ -157,3 +157,22 @@ async fn by_batches_if_a_long_backlog_fits_a_piece_at_a_time() {
     rejoins_and_flushes(cluster);
     cluster.sh("df -m cluster/nn1 >&2; ! grep 'fetching a checkpoint' cluster/logs/nn1.log");
 }
+
+#[test]
+fn after_large_commits_have_filled_its_disk_with_its_log() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("for n in 1 2 3; do mount -o remount,size=1g cluster/nn$n; done; mkdir seed");
+    for nth in 0..3000 {
+        let name = |_| String::from_iter((0..6).map(|_| format!("{:032x}", rand::random::<u128>())));
+        let target = Vec::from_iter((0..20).map(name)).join("/");
+        std::os::unix::fs::symlink(target, cluster.scratch().join(format!("seed/{nth}"))).unwrap();
+    }
+    cluster.sh("pactfs --timeout 5m put -r seed /data; pactfs admin wait-safe");
+    flushes(cluster, "nn3");
+    // The copy fits in the log, and then not in the store.
+    leave_free(cluster, "nn3", 14);
+    cluster.sh("for n in 1 2 3; do pactfs --timeout 5m cp -r /data /copy; pactfs --timeout 5m rm -r /copy; done");
+    cluster.sh("timeout 120 pactfs admin wait-safe");
+    flushes(cluster, "nn3");
+    cluster.sh("timeout 120 pactfs admin wait-safe; pactfs fsck");
+}

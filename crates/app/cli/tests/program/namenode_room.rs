@@ -6,7 +6,7 @@ use pactfs_cluster::ClusterShape;
 use pactfs_types::op::{AttributeChange, Op, Removal, USER_NOTE_BYTES_MAX};
 use pactfs_types::{ErrorKind, FsPath};
 
-use crate::last_copy::{await_advice, await_flush, follower, has_flushed, rot};
+use crate::last_copy::{await_advice, await_flush, follower, has_flushed, rot, start_all_but};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
 use crate::support::{Cluster, eventually, small};
 
@@ -149,7 +149,7 @@ async fn disks_that_something_else_has_filled_to_the_last_byte_still_take_remova
     let restart_on_full_disks = || {
         cluster.down().unwrap();
         fill_to_the_last_byte(cluster);
-        ["arb1", "arb2", "nn1", "nn2", "nn3"].iter().for_each(|name| cluster.start(name).unwrap());
+        start_all_but(cluster, &[]);
     };
     restart_on_full_disks();
     cluster.sh("pactfs snapshot delete nightly --timeout 100s");
@@ -167,7 +167,6 @@ async fn disks_that_something_else_has_filled_to_the_last_byte_still_take_remova
         is_told
     });
     cluster.sh("rm cluster/nn?/spare-room; pactfs rm -r /junk --timeout 100s");
-    (1..=4).for_each(|nth| cluster.start(&format!("dn{nth}")).unwrap());
     eventually("the tree is taken apart", || {
         cluster.try_sh("pactfs fsck --json | grep -E 'files.: ?0'").code == Some(0)
     });

@@ -66,7 +66,7 @@ fn a_datanode_that_missed_the_newer_commits_does_not_speak_for_those_that_saw_th
     cluster.kill("dn4").unwrap();
     cluster.down().unwrap();
     cluster.sh("mkdir backup; cp -a cluster/nn? backup");
-    start_all_but(&cluster, &["dn4"]);
+    start_all_but(&cluster, &["dn3", "dn4"]);
     cluster.sh("echo newer | pactfs put - /new");
     let mut batch = cluster.batch();
     for _ in 0..64 {
@@ -81,7 +81,7 @@ fn a_datanode_that_missed_the_newer_commits_does_not_speak_for_those_that_saw_th
 
     // The older rows pass the position of the newer ones, and then their coordinator changes.
     cluster.sh("cat cluster/dn4/witness > seen || true");
-    start_all_but(&cluster, &["dn1", "dn2", "dn3"]);
+    start_all_but(&cluster, &["dn1", "dn2"]);
     cluster.sh("for n in $(seq 100); do pactfs mkdir /$n; done");
     eventually("dn4 has seen these commits", || cluster.try_sh("cmp seen cluster/dn4/witness").code == Some(1));
     cluster.down().unwrap();
@@ -171,7 +171,8 @@ fn older_rows_call_no_commit_aborted_and_confirm_no_revocation() {
     cluster.sh("echo newer | pactfs put - /new");
     unmount_newest_disks(&cluster);
     up_rolled_back(&cluster);
-    for command in [&format!("txn abort {txn}"), &format!("txn outcome {txn}"), "user revoke ada"] {
+    for command in [&format!("txn abort {txn}"), &format!("txn outcome {txn}"), "user revoke ada", "admin undrain dn1"]
+    {
         let done = cluster.try_sh(&format!("pactfs --timeout 2s {command}"));
         assert!(done.code != Some(0) && done.stderr.contains(ROLLED_BACK), "{command}: {}", done.stderr);
     }
@@ -192,11 +193,56 @@ fn older_rows_commit_nothing_before_the_running_datanodes_have_been_heard() {
     let datanodes = ["dn1", "dn2", "dn3", "dn4"];
     datanodes.into_iter().for_each(|name| cluster.pause(name).unwrap());
     start_all_but(&cluster, &[]);
-    assert_eq!(cluster.sh("pactfs ls /"), "genome-of-a-patient\n");
+    await_advice(&cluster, "wait to hear from the datanodes");
+    cluster.try_sh("pactfs --timeout 2s ls /").failed(1, "wait to hear from the datanodes");
     cluster.try_sh("pactfs --timeout 2s mkdir /meanwhile").failed(1, "wait to hear from the datanodes");
     datanodes.into_iter().for_each(|name| cluster.resume(name).unwrap());
     await_advice(&cluster, ROLLED_BACK);
     cluster.try_sh("pactfs stat /meanwhile").failed(1, "does not exist");
+}
+
+#[test]
+fn older_rows_answer_nothing_while_most_datanodes_are_down_however_long_that_lasts() {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    cluster.sh(r#"sed -i '/^.timeouts/a datanode_silence = "2s"\nrepair_grace = "5s"' cluster/cluster.toml"#);
+    cluster.sh("pactfs node rewrite --dir cluster; mkdir backup; cp -a cluster/nn? backup");
+    start_all_but(&cluster, &["dn4"]);
+    cluster.sh("echo newer | pactfs --timeout 5m put - /new; pactfs cluster down --dir cluster");
+    cluster.sh(RESTORE);
+    start_all_but(&cluster, &["dn1", "dn2", "dn3"]);
+    await_advice(&cluster, "wait to hear from the datanodes");
+    for command in ["--timeout 10s ls /", "--timeout 2s stat /new", "--timeout 2s mkdir /meanwhile"] {
+        cluster.try_sh(&format!("pactfs {command}")).failed(1, "wait to hear from the datanodes");
+    }
+    start_all_but(&cluster, &[]);
+    await_advice(&cluster, ROLLED_BACK);
+}
+
+#[test]
+fn a_cold_start_goes_on_without_the_datanodes_that_are_forgotten() {
+    let cluster = with_genome();
+    cluster.down().unwrap();
+    start_all_but(&cluster, &["dn1", "dn2", "dn3"]);
+    eventually("they are missed", || cluster.json("status")["datanodes"]["dead"] == 3);
+    cluster.sh("for n in 1 2; do pactfs --timeout 5m admin forget --force dn$n; done; pactfs mkdir /afterwards");
+}
+
+#[test]
+fn a_rollback_revives_no_revoked_key() {
+    let cluster = backed_up();
+    cluster.add_user("ada", "lab");
+    cluster.sh("pactfs node revoke dn4; pactfs user revoke ada");
+    let saved = "for n in 1 2 3; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
+    eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
+    cluster.down().unwrap();
+    cluster.sh(RESTORE);
+    start_all_but(&cluster, &["dn4"]);
+    await_advice(&cluster, ROLLED_BACK);
+    eventually("it is refused", || cluster.try_sh("pactfs --cluster ada.toml ls /").stderr.contains("revoked"));
+    cluster.sh("pactfs admin accept-rollback --yes; pactfs user list | grep 'ada *revoked'");
+    cluster.try_sh(": > cluster/logs/dn4.log; pactfs cluster start --dir cluster dn4");
+    eventually("dn4 is refused", || cluster.try_sh("grep 'been revoked' cluster/logs/dn4.log").code == Some(0));
 }
 
 /// The last map waits for `go`, and the commits of the others are given up while the scheduler runs on.
@@ -294,6 +340,7 @@ fn cut_commits_are_recovered_any_number_of_times_through_one_namenode() {
             eventually("nn1 has chosen", || cluster.try_sh(has_chosen).code == Some(0));
             let is_cut = cluster.try_sh("cp cluster/nn1/log/*.cut cut").code == Some(0);
             if is_cut {
+                await_advice(&cluster, "nn1 may have had commits that the others lack");
                 cluster.try_sh(recover).failed(1, "in use by another process");
             }
             cluster.down().unwrap();

@@ -7,7 +7,7 @@
 use pactfs_types::{Error, NodeName, Result};
 
 use super::Declaration;
-use crate::{Epoch, NamenodeMachine, Process, Standing};
+use crate::{Epoch, Message, NamenodeMachine, Process, Standing};
 
 /// Why `lost` cannot be declared lost, for the operator.
 pub(crate) fn second_loss(emptied: NodeName, lost: NodeName) -> String {
@@ -24,6 +24,23 @@ impl NamenodeMachine {
     pub fn declare_lost(&mut self, lost: Option<NodeName>) -> Result<Option<NodeName>> {
         let declaration = lost.map(|lost| self.witness_loss(lost)).transpose()?;
         Ok(std::mem::replace(&mut self.declaration, declaration).map(|before| before.lost))
+    }
+
+    pub fn set_restored(&mut self, is_restored: bool) {
+        self.is_restored = is_restored;
+    }
+
+    /// A namenode that holds the filesystem from before a finished restore has none of our commits, so its own word will do for an
+    /// operator's. It must have given that word while the witnesses ran, and so in answer to a PROBE that is younger than they are.
+    pub(super) fn declare_if_given_up(&mut self, stranger: NodeName, message: &Message) {
+        let Message::Probed { attempt, answer: Some(answer) } = message else { return };
+        // A restore skips past every position that the lost history can have reached.
+        let is_older = answer.report.disk.is_some_and(|disk| disk.past.position < self.member.past().position);
+        let is_fresh = *attempt == self.election.attempts
+            && self.detector.heard().all(|heard| heard.since < self.election.attempt_began);
+        if self.is_restored && is_older && is_fresh {
+            _ = self.declare_lost(Some(stranger));
+        }
     }
 
     fn witness_loss(&self, lost: NodeName) -> Result<Declaration> {

@@ -58,6 +58,7 @@ impl NamenodeMachine {
         }
         if self.election.round.is_none() && self.cx.now >= self.election.not_before && self.wants_view(is_working) {
             self.election.attempts += 1;
+            self.election.attempt_began = self.cx.now;
             self.enter(ProposalPhase::Probing(Probing { attempt: self.election.attempts, answers: BTreeMap::new() }));
         }
         if let Some(round) = self.election.round.take()

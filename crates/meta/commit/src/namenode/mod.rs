@@ -63,6 +63,8 @@ pub struct NamenodeMachine {
     declaration: Option<Declaration>,
     /// Namenodes that hold another filesystem, and when each last spoke.
     strangers: BTreeMap<NodeName, (Past, Duration)>,
+    /// Our filesystem came from a backup, and an operator has given up the one before it.
+    is_restored: bool,
     founding: Founding,
     failed_source: Option<NodeName>,
     handover: Handover,
@@ -83,6 +85,7 @@ impl NamenodeMachine {
             rejoin_backoff: RejoinBackoff::default(),
             declaration: None,
             strangers: BTreeMap::new(),
+            is_restored: false,
             founding: Founding::default(),
             failed_source: None,
             handover: Handover::default(),
@@ -110,7 +113,9 @@ impl NamenodeMachine {
                 self.retry_soon();
                 self.review();
             }
-            Event::Received { from, message } if self.is_from_stranger(from.name, &message) => {}
+            Event::Received { from, message } if self.is_from_stranger(from.name, &message) => {
+                self.declare_if_given_up(from.name, &message);
+            }
             Event::Received { from, message } => {
                 self.detector.note_message(from, &message, &self.cx);
                 self.receive(from, message);
@@ -179,14 +184,24 @@ impl NamenodeMachine {
         self.detector.heard().any(|heard| heard.process.name == name)
     }
 
+    /// Whether it also hears us.
+    pub fn reaches(&self, name: NodeName) -> bool {
+        self.detector.reach(name).is_some()
+    }
+
     /// Whom to ask for decided batches, and the log to ask with, if we are behind and free to catch up.
     pub fn catch_up_source(&self) -> Option<(NodeName, Standing)> {
+        self.member.can_catch_up().then(|| self.source_given_room())?
+    }
+
+    /// The same, even if the disk is full.
+    pub fn source_given_room(&self) -> Option<(NodeName, Standing)> {
         let promise = self.acceptor.promise();
         let follows = self.member.follows(promise).and_then(|name| self.detector.reach(name));
         // If we missed the SEAL that evicted us, our coordinator still leads, but in a later view.
         let leads_us = |report: &PeerReport| report.is_leading && report.promise <= promise;
         let is_in_view = self.coordinator.is_some() || follows.is_some_and(|heard| leads_us(&heard.report));
-        if is_in_view || self.election.proposing().is_some() || !self.member.can_catch_up() {
+        if is_in_view || self.election.proposing().is_some() || !self.member.is_at_rest() {
             return None;
         }
         let ours = self.member.stored().standing();
@@ -271,9 +286,15 @@ impl NamenodeMachine {
         may_begin
     }
 
-    /// Whether the store may be emptied, to make room for a checkpoint. If so it is as after [`Self::begin_import`].
+    /// Whether the store may be emptied, to make room for a checkpoint. If so it is as after [`Self::begin_import`] and
+    /// [`Self::begin_lacking_room`].
     pub fn begin_emptying(&mut self, asked_with: &Standing) -> bool {
-        self.is_outlived() && self.begin_import(asked_with)
+        let may_begin = self.is_outlived() && self.source_given_room().is_some_and(|(_, ours)| ours == *asked_with);
+        if may_begin {
+            self.member.begin_import();
+            self.member.lacks_room = true;
+        }
+        may_begin
     }
 
     /// A checkpoint does not fit. Returns whether the disk now counts as full, until [`Self::end_lacking_room`].

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join3;
 use pactfs_types::block_manager::{Request, Response, Survey};
 use pactfs_types::coordinator::{Refusal, Status};
 use pactfs_types::{Identity, Role};
@@ -13,8 +14,16 @@ use crate::txn_table;
 const CONFIRMATION_TIME_MAX: Duration = Duration::from_millis(500);
 
 impl NamenodeState {
+    pub(crate) async fn status_for(&self, peer: &Identity) -> Status {
+        let of_members =
+            async { if peer.role == Role::Admin { self.advice_on_members_cuts().await } else { Vec::new() } };
+        let (mut status, own, of_members) = join3(self.confirmed_status(), self.advice_on_own_cuts(), of_members).await;
+        status.advice.extend(own.into_iter().chain(of_members));
+        status
+    }
+
     /// A coordinator that has been replaced without knowing it would say that all is well.
-    pub(crate) async fn confirmed_status(&self) -> Status {
+    async fn confirmed_status(&self) -> Status {
         let Some(coordinator) = self.coordinator() else { return self.status() };
         let confirmation = self.host.timeout(CONFIRMATION_TIME_MAX, coordinator.leadership.confirm()).await;
         let mut status = self.status();

@@ -5,6 +5,7 @@
 
 mod audit;
 mod callers;
+mod cuts;
 mod health;
 mod restoring;
 mod side_reads;
@@ -23,6 +24,7 @@ use pactfs_store::Store;
 use pactfs_types::block_manager::{self, Space};
 use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
 use pactfs_types::figures::Auditing;
+use pactfs_types::metadata_backup::RestoreStage;
 use pactfs_types::ticket::Key;
 use pactfs_types::{Error, NodeName, Reign, Role};
 use parking_lot::RwLock;
@@ -39,7 +41,7 @@ use crate::revocations::StoredRevocations;
 use crate::rights::{may_not, require_admin};
 
 const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
-const REVOCATIONS_LOOK_GAP: Duration = Duration::from_millis(200);
+const ROWS_LOOK_GAP: Duration = Duration::from_millis(200);
 
 /// Where a name-replica meets its peers. Give it threads of its own, so that heartbeats never queue behind clients.
 pub struct PeerSide {
@@ -127,7 +129,7 @@ impl Namenode {
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
         let counting = vital.host.spawn(node.clone().count_callers());
-        let revoking = vital.host.spawn(node.clone().watch_for_revocations());
+        let revoking = vital.host.spawn(node.clone().watch_own_rows());
         let auditing = host.spawn(node.auditor.log.clone().flush_forever());
         let shortcut = node.replica.open_shortcut(&host, node.revocations.list.guard(peers.clients_network));
         let server = node.serve(&host, listener, ArrivalLane::Ordinary);
@@ -221,10 +223,12 @@ impl NamenodeState {
         }
     }
 
-    async fn watch_for_revocations(self: Arc<Self>) {
+    async fn watch_own_rows(self: Arc<Self>) {
         loop {
-            self.host.sleep(REVOCATIONS_LOOK_GAP).await;
+            self.host.sleep(ROWS_LOOK_GAP).await;
             self.revocations.catch_up();
+            let restore = pactfs_block_manager::last_restore(ReadView::newest(&self.store));
+            self.replica.set_restored(restore.is_some_and(|it| it.stage == RestoreStage::Finished));
         }
     }
 
@@ -248,7 +252,7 @@ impl NamenodeState {
                 let reigning = self.reign_after(after).map(Response::Reigning);
                 Box::pin(self.long_poll(wait, list_version, reigning)).await.ok_or(Refusal::NotCoordinator)
             }
-            Request::Status => Ok(Response::Status(self.confirmed_status().await)),
+            Request::Status => Ok(Response::Status(Box::pin(self.status_for(&call.peer)).await)),
             Request::BlockManager(block_manager::Request::Survey { only: None, so_far }) => {
                 Box::pin(self.survey(&call.peer, so_far)).await.map(Response::BlockManager)
             }

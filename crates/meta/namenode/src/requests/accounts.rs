@@ -5,16 +5,19 @@
 //! rights after it. A change that only adds groups ends nothing: renewals tell clients to move to a new session.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_namespace::{Draft, ReadView};
-use pactfs_types::accounts::{Account, AccountChange, Request, Response, check_account_name};
+use pactfs_types::accounts::{Account, AccountChange, Request, Response, Revocations, check_account_name};
 use pactfs_types::coordinator::{Outcome, Refusal};
-use pactfs_types::{Error, Identity, NodeName, Role, TxnId, User};
+use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role, TxnId, User};
 
 use crate::coordinator::Coordinator;
 use crate::registry;
 use crate::rights::{check_group_count, require_admin, require_registry, rights_of};
 use crate::sessions::Session;
+
+const UNRECORDED_LOOK_GAP: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     pub(super) async fn serve_accounts(
@@ -50,6 +53,32 @@ impl Coordinator {
         Ok(response)
     }
 
+    /// Records the users whom a history that was left has revoked, so that `user add` issues a key which the datanodes take.
+    /// A node's revocation cannot be undone, so those wait until an administrator accepts the rollback.
+    pub(crate) async fn record_revocations_forever(self: Arc<Self>) {
+        loop {
+            self.host.sleep(UNRECORDED_LOOK_GAP).await;
+            let users = self.revocations.unrecorded().users;
+            if !users.is_empty() && self.check_no_rollback().is_ok() {
+                _ = self.record_revocations(Revocations { users, ..Revocations::default() }).await;
+            }
+        }
+    }
+
+    pub(super) async fn record_revocations(self: &Arc<Self>, list: Revocations) -> Result<(), Refusal> {
+        let recording = self.change(move |this, draft| {
+            let generation = |name| registry::account(draft.view(), name).unwrap_or_default().generation;
+            let names = Vec::from_iter(list.users.iter().filter(|(name, it)| generation(name) < **it).map(|it| it.0));
+            tracing::info!(users = ?names, nodes = ?list.nodes.keys(), "repeating the revocations that datanodes remember");
+            registry::revoke_all(draft, &list, this.leadership.reign());
+            this.end_sessions(draft, |session| names.contains(&&session.user.name) && !session.user.superuser)
+        });
+        let aborted = recording.await?;
+        self.revocations.catch_up();
+        aborted.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
+        Ok(())
+    }
+
     fn change_user(
         &self,
         draft: &mut Draft,
@@ -65,7 +94,10 @@ impl Coordinator {
         let account = match change {
             AccountChange::Admit(groups) => Account { groups, is_revoked: false, version: version + 1, ..before },
             AccountChange::Revoke => {
-                let generation = registry::next_generation(draft, self.leadership.reign());
+                // The last may be from a history that was left, whose clock was ahead.
+                let next = registry::next_generation(draft, self.leadership.reign());
+                let generation =
+                    next.max(KeyGeneration { number: before.generation.number.saturating_add(1), ..before.generation });
                 Account { generation, is_revoked: true, version: version + 1, ..before }
             }
         };

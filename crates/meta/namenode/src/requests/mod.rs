@@ -21,7 +21,7 @@ mod tickets;
 use pactfs_net::Call;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Executed, Refusal, Request, Response};
 use pactfs_types::op::Op;
-use pactfs_types::{Error, Format, Identity, Role};
+use pactfs_types::{Error, Format, Identity, Role, block_manager};
 use std::sync::Arc;
 
 use self::end::forgotten;
@@ -38,6 +38,9 @@ impl Coordinator {
         class: Class,
     ) -> Result<Response, Refusal> {
         let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
+        if matches!(call.request, Request::CheckReads { .. } | Request::Quotas | Request::Accounts(_)) {
+            self.check_witnessed()?;
+        }
         match call.request {
             Request::OpenSession { as_user, first, host } => {
                 let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
@@ -133,7 +136,13 @@ impl Coordinator {
                     self.block_manager.report_of_disk(peer, &custody, *report, move || call.connection.is_closed());
                 Ok(Response::Orders(Box::new(orders.await?)))
             }
-            Request::BlockManager(request) => self.block_manager.serve(peer, request).await.map(Response::BlockManager),
+            Request::BlockManager(request) => {
+                let accepts = matches!(request, block_manager::Request::AcceptRollback { .. });
+                if accepts && peer.role == Role::Admin && self.block_manager.rollback().is_some() {
+                    self.record_revocations(self.revocations.unrecorded()).await?;
+                }
+                self.block_manager.serve(peer, request).await.map(Response::BlockManager)
+            }
             Request::Finalize(format) => {
                 require_admin(peer)?;
                 let known = pactfs_net::formats::known();

@@ -27,6 +27,7 @@ impl Coordinator {
         at: Option<String>,
         steps: Vec<Step>,
     ) -> Result<Response, Refusal> {
+        self.check_witnessed()?;
         let user = match rights_of(ReadView::newest(&self.store), peer, as_user.as_ref()) {
             Ok(user) => user,
             Err(refusal) => {

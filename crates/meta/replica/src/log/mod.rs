@@ -25,6 +25,7 @@ use pactfs_host::{Disk, File, is_named, open_durable, replace_file};
 use pactfs_types::{Position, wire};
 use parking_lot::Mutex;
 
+use self::cut::Cuts;
 use self::index::LogIndex;
 use self::promise::{PromiseFile, Watch};
 use self::record::{ASIDE_SUFFIX, FOLDER, OpenSegment, RecordAddress, SUFFIX, file_name, segment_name};
@@ -52,6 +53,7 @@ pub struct DiskLog {
     pub last_set_aside: Vec<Mark>,
     /// What each of those logs ends with.
     pub undecided_set_aside: Vec<Undecided>,
+    pub cuts: Cuts,
     /// Never held through I/O.
     promised: Mutex<Watch>,
     /// Held through fsyncs, by the one writer.
@@ -165,6 +167,7 @@ impl DiskLog {
             set_aside,
             last_set_aside,
             undecided_set_aside,
+            cuts: Cuts::default(),
             promised,
             appender,
             contents,
@@ -211,7 +214,7 @@ impl DiskLog {
 
     fn copy_after(&self, _one_at_a_time: &Appender, after: Mark) -> io::Result<()> {
         let rest = self.contents.lock().rest_after(after);
-        rest.map_or(Ok(()), |(log_epoch, reading)| cut::keep(&*self.disk, log_epoch, reading.read(usize::MAX)?))
+        rest.map_or(Ok(()), |(log_epoch, reading)| self.cuts.keep(&*self.disk, log_epoch, reading.read(usize::MAX)?))
     }
 
     /// Makes room for more records, or fails if the disk is full. Room that has been found since it last was is enough.
@@ -342,10 +345,32 @@ impl DiskLog {
         Ok(())
     }
 
+    /// Deletes every segment, to make room for the [import](Self::import) that must follow. A crash leaves an older disk,
+    /// or a store that has lost its log.
+    pub fn discard(&self) -> io::Result<()> {
+        let mut appender = self.appender.lock();
+        appender.segment = None;
+        let mut contents = self.contents.lock();
+        let decided = contents.index.mark_at(contents.index.decided).expect("the log holds what is decided");
+        contents.index.start_afresh(decided);
+        let segments = std::mem::take(&mut contents.segments);
+        drop(contents);
+        segments.into_keys().rev().try_for_each(|number| self.disk.remove(&segment_name(number)))?;
+        self.disk.sync_folder(FOLDER)
+    }
+
+    pub fn look_for_cuts(&self) -> io::Result<()> {
+        self.cuts.look(&*self.disk)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.contents.lock().segments.values().map(|(_, bytes)| bytes).sum()
+    }
+
     /// Deletes the segments that were set aside, but for a copy of their undecided batches that are `unheld` by the view.
     pub fn discard_damaged<'a>(&self, unheld: impl Iterator<Item = &'a Undecided>) -> io::Result<()> {
         for (log_epoch, tail) in unheld {
-            cut::keep(&*self.disk, *log_epoch, tail.clone())?;
+            self.cuts.keep(&*self.disk, *log_epoch, tail.clone())?;
         }
         let numbers = record::segment_numbers(&*self.disk, ASIDE_SUFFIX)?;
         numbers.into_iter().try_for_each(|number| self.disk.remove(&file_name(number, ASIDE_SUFFIX)))

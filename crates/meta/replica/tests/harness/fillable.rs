@@ -6,18 +6,32 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pactfs_host::{Disk, DiskSpace, File, LocalDisk};
 
+/// Set one, and those calls wait.
+#[derive(Default)]
+pub struct Hangs {
+    pub reads: AtomicBool,
+    /// A scrub makes none of these, since it reads many pages at a time.
+    pub reads_of_one_page: AtomicBool,
+    pub syncs: AtomicBool,
+}
+
+fn wait_while(is_hung: &AtomicBool) {
+    while is_hung.load(Ordering::Relaxed) {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
 pub struct Fillable<T> {
     pub inner: T,
     pub is_full: Arc<AtomicBool>,
-    /// Set it, and reads wait.
-    pub is_hung: Arc<AtomicBool>,
+    pub hangs: Arc<Hangs>,
     /// What it says is free, if not the truth.
     pub free_bytes: Option<u64>,
 }
 
 impl Fillable<LocalDisk> {
     fn wrap(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(Fillable { inner, is_full: self.is_full.clone(), is_hung: self.is_hung.clone(), free_bytes: None })
+        Arc::new(Fillable { inner, is_full: self.is_full.clone(), hangs: self.hangs.clone(), free_bytes: None })
     }
 }
 
@@ -65,8 +79,9 @@ impl File for Fillable<Arc<dyn File>> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        while self.is_hung.load(Ordering::Relaxed) {
-            std::thread::sleep(std::time::Duration::from_millis(5));
+        wait_while(&self.hangs.reads);
+        if buffer.len() == 4096 {
+            wait_while(&self.hangs.reads_of_one_page);
         }
         self.inner.read_at(offset, buffer)
     }
@@ -87,6 +102,7 @@ impl File for Fillable<Arc<dyn File>> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        wait_while(&self.hangs.syncs);
         self.inner.sync()
     }
 

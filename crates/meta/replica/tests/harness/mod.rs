@@ -1,6 +1,7 @@
 //! Three namenodes and two arbiters on real sockets and disks. Each has one thread, so that it can be paused or killed.
 
 mod fillable;
+pub mod slow_link;
 mod stallable;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ use pactfs_types::{Identity, Role};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
 
-use self::fillable::Fillable;
+use self::fillable::{Fillable, Hangs};
 
 pub const NAMENODES: [&str; 3] = ["nn1", "nn2", "nn3"];
 pub const ARBITERS: [&str; 2] = ["arb1", "arb2"];
@@ -38,8 +39,8 @@ pub struct Node {
     pub namenode: Option<(Arc<Replica>, Store)>,
     /// Set it, and the log's files cannot grow.
     pub is_full: Arc<AtomicBool>,
-    /// Set it, and reads of the store's file wait.
-    pub is_hung: Arc<AtomicBool>,
+    /// Of the store's file.
+    pub hangs: Arc<Hangs>,
     /// Hold it, and the store cannot be flushed.
     pub flush_turn: Arc<Mutex<()>>,
     _arbiter: Option<Arbiter>,
@@ -48,7 +49,9 @@ pub struct Node {
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.is_hung.store(false, std::sync::atomic::Ordering::Relaxed);
+        [&self.hangs.reads, &self.hangs.reads_of_one_page, &self.hangs.syncs]
+            .iter()
+            .for_each(|it| it.store(false, std::sync::atomic::Ordering::Relaxed));
         tokio::task::block_in_place(|| drop(self.runtime.take()));
     }
 }
@@ -95,7 +98,7 @@ impl Cluster {
     pub fn recover_cut(&self, name: &str, cut: &[u8]) {
         let claim = |folder, owner| {
             let inner = claim_once_released(&self.folder_of(name).join(folder), owner);
-            Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: Arc::default(), free_bytes: None })
+            Arc::new(Fillable { inner, is_full: Arc::default(), hangs: Arc::default(), free_bytes: None })
         };
         let store = stallable::open_store(claim("store", "store"), Default::default());
         pactfs_replica::recover_cut(claim("disk", name), &store, cut).unwrap();
@@ -115,18 +118,18 @@ impl Cluster {
         let credentials = self.authority.issue(&Identity::new(role, name)).unwrap();
         let network = Arc::new(TlsNetwork::on_tokio(&credentials, runtime.handle().clone()).unwrap());
         let listener = network.listen(addr).unwrap();
-        let (is_full, is_hung, flush_turn) = Default::default();
-        let mut node = Node { namenode: None, is_full, is_hung, flush_turn, _arbiter: None, runtime: Some(runtime) };
+        let (is_full, hangs, flush_turn) = Default::default();
+        let mut node = Node { namenode: None, is_full, hangs, flush_turn, _arbiter: None, runtime: Some(runtime) };
         if role == Role::Arbiter {
             node._arbiter = Some(Arbiter::start(host, network, listener, config).unwrap());
         } else {
             std::fs::create_dir_all(self.folder_of(name)).unwrap();
             let disk = claim_once_released(&self.folder_of(name).join("disk"), name);
             let disk =
-                Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), is_hung: Arc::default(), free_bytes });
+                Arc::new(Fillable { inner: disk, is_full: node.is_full.clone(), hangs: Arc::default(), free_bytes });
             let inner = claim_once_released(&self.folder_of(name).join("store"), "store");
             let store_disk =
-                Arc::new(Fillable { inner, is_full: Arc::default(), is_hung: node.is_hung.clone(), free_bytes });
+                Arc::new(Fillable { inner, is_full: Arc::default(), hangs: node.hangs.clone(), free_bytes });
             let store = stallable::open_store(store_disk, node.flush_turn.clone());
             let replica =
                 Arc::new(Replica::start(host.clone(), network, listener, disk, store.clone(), config).unwrap());

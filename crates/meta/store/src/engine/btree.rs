@@ -233,6 +233,10 @@ impl EngineSnapshot for BtreeSnapshot {
         self.file.checked().oldest_read()
     }
 
+    fn oldest_write(&self) -> Option<u64> {
+        self.file.checked().oldest_write()
+    }
+
     fn is_in_place(&self) -> bool {
         self.disk.is_in_place() && self.file.checked().is_in_place(&*self.disk, FILE)
     }

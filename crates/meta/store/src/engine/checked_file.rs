@@ -13,7 +13,6 @@
 //!
 //! A page that passes is then held against [what it is expected to be](super::expected).
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,6 +22,7 @@ use pactfs_host::{Disk, File, is_named};
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
+use super::disk_calls::DiskCalls;
 use super::expected::{Expectations, Expected, check_file_format, pages_claimed};
 use super::frozen_file::FrozenFile;
 use super::page::{PAGE, PAGES_PER_STRIPE, SUM_BYTES, Sum};
@@ -48,8 +48,9 @@ pub(super) struct CheckedFile {
     /// Held across each change of the file, so that a scrub can look at it between two. It holds how many pages the
     /// header says that there are, or `u64::MAX` once the file has been seen to have fewer.
     changing: Mutex<u64>,
-    /// How many reads have begun, and the numbers of those that have not ended.
-    reads: Arc<Mutex<(u64, BTreeSet<u64>)>>,
+    reads: Arc<DiskCalls>,
+    /// Syncs count too.
+    writes: DiskCalls,
     /// The numbers of the pages written since the last sync.
     unsynced: Mutex<Vec<u64>>,
     /// It has been set aside, so it is not marked again.
@@ -66,8 +67,19 @@ impl CheckedFile {
     pub fn over_empty(file: Arc<dyn File>) -> Self {
         // Neighbouring pages have nothing to do with each other.
         file.stop_reading_ahead();
-        let (expected, changing, reads, unsynced, is_suspect, copies) = Default::default();
-        Self { file, expected, changing, reads, unsynced, is_condemned: false, is_suspect, frozen: None, copies }
+        let (expected, changing, reads, writes, unsynced, is_suspect, copies) = Default::default();
+        Self {
+            file,
+            expected,
+            changing,
+            reads,
+            writes,
+            unsynced,
+            is_condemned: false,
+            is_suspect,
+            frozen: None,
+            copies,
+        }
     }
 
     pub fn open(file: Arc<dyn File>) -> io::Result<Self> {
@@ -111,8 +123,10 @@ impl CheckedFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.keep_for_copies(offset..offset + data.len() as u64)?;
-        self.file.write_at(offset, data)
+        self.writes.counted(|| {
+            self.keep_for_copies(offset..offset + data.len() as u64)?;
+            self.file.write_at(offset, data)
+        })
     }
 
     fn start(file: Self) -> io::Result<Self> {
@@ -131,19 +145,11 @@ impl CheckedFile {
     }
 
     pub fn oldest_read(&self) -> Option<u64> {
-        self.reads.lock().1.first().copied()
+        self.reads.oldest()
     }
 
-    fn counted<T>(&self, read: impl FnOnce() -> T) -> T {
-        let number = {
-            let (begun, unended) = &mut *self.reads.lock();
-            *begun += 1;
-            unended.insert(*begun);
-            *begun
-        };
-        let result = read();
-        self.reads.lock().1.remove(&number);
-        result
+    pub fn oldest_write(&self) -> Option<u64> {
+        self.writes.oldest()
     }
 
     /// Whether the next process would find all of this file under `name`.
@@ -293,12 +299,12 @@ impl StorageBackend for CheckedFile {
         (len / PAGE..before / PAGE).for_each(|number| self.expected.lock().forget(number));
         let size = len + len.div_ceil(PAGES_PER_STRIPE * PAGE) * PAGE;
         self.keep_for_copies(size..u64::MAX)?;
-        Ok(self.file.set_size(size)?)
+        Ok(self.writes.counted(|| self.file.set_size(size))?)
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let source: Source = &|offset, out| self.read_at(offset, out);
-        let read = self.counted(|| match first_page(offset, out.len()) {
+        let read = self.reads.counted(|| match first_page(offset, out.len()) {
             Some(first) => self.read_pages(first, out, source),
             None => self.read_header(out, source),
         });
@@ -336,10 +342,10 @@ impl StorageBackend for CheckedFile {
         // The pieces adjoin, so they take in the pages of checksums too. The sync itself writes the last.
         let mut start = 0;
         for end in pages.into_iter().step_by(PAGES_PER_PIECE).skip(1).map(page_offset) {
-            self.file.write_back(start, end - start)?;
+            self.writes.counted(|| self.file.write_back(start, end - start))?;
             start = end;
         }
-        Ok(self.file.sync()?)
+        Ok(self.writes.counted(|| self.file.sync())?)
     }
 }
 

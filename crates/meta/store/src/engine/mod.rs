@@ -5,6 +5,7 @@
 mod btree;
 mod bundle;
 mod checked_file;
+mod disk_calls;
 mod expected;
 mod frozen_file;
 mod image;
@@ -74,6 +75,10 @@ pub trait EngineSnapshot: Send + Sync + 'static {
     }
     /// See [`crate::Store::oldest_read`].
     fn oldest_read(&self) -> Option<u64> {
+        None
+    }
+    /// See [`crate::Store::oldest_write`].
+    fn oldest_write(&self) -> Option<u64> {
         None
     }
     /// Whether the next open would find this map, or a later state of it.
