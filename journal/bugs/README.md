@@ -167,7 +167,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
-| [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder can mix two moments (open) |
+| [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
@@ -309,7 +309,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
 | [large-job-fails-after-its-last-map](large-job-fails-after-its-last-map.md) | A very large job failed for good after its last map |
 | [large-put-from-pipe-is-not-retried](large-put-from-pipe-is-not-retried.md) | A large `put` from a pipe was not run again after a conflict |
-| [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starves beside a busy rival (open) |
+| [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starved beside a busy rival |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
 | [last-blocks-are-deleted-after-a-rollback](last-blocks-are-deleted-after-a-rollback.md) | A rollback that no running datanode can tell of raises no alarm (open) |
@@ -595,6 +595,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs |
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
+| [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |
 | [run-leaves-stopped-process](run-leaves-stopped-process.md) | `run` could leave a process frozen for ever |

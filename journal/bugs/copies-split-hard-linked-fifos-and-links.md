@@ -1,11 +1,13 @@
 # Copies split hard-linked FIFOs and symbolic links
 
-**Showed.** Two names of one FIFO or symbolic link become two separate files in `import` and `export`.
+**Showed.** Two names of one FIFO or symbolic link became two separate files in `import` and `export`.
 
-**Cause.** `decide` in `crates/access/transfer/src/mirror.rs` looks for the other names of regular files alone.
+**Cause.** `decide` in `crates/access/transfer/src/mirror.rs` looked for the other names of regular files alone.
 
-**Fix.** None has been tried, and the bug is open. The check in `inbound.rs` against a planted link relies on the first name being a regular file, and must change too.
+**Fix.** It does so for all but folders. The check against a planted link compares the first name's kind with the original's.
 
-**Test.** `bugs/open/copies-split-hard-linked-fifos-and-links`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `hard_links_to_fifos_and_symbolic_links_are_kept_and_parted_as_in_the_original`.
 
 **Found by.** An independent test of the operator's tools.

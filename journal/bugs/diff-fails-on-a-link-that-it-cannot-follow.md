@@ -11,3 +11,5 @@
 **Test.** `a_link_that_loops_is_compared_itself`.
 
 **Found by.** An independent test of the fixes to backups and snapshots.
+
+**A path below such a link** still failed. It now counts as missing from that snapshot, and the test has that case.

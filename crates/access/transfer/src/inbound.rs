@@ -146,12 +146,13 @@ impl StoredDestination {
         }));
         let original = match &task.deed {
             Deed::Remove => return Ok(()),
-            Deed::Link(folder, first) => {
+            Deed::Link(folder, first, expected) => {
                 // Its folder's owner may have made the first name lead to a file that only we can reach.
                 let target = self.tree.path(&join(&folder.path, first))?;
-                let Stat { kind: Kind::File, inode, .. } = self.tree.files.lstat(&target).await? else {
+                let Stat { kind, inode, .. } = self.tree.files.lstat(&target).await?;
+                if kind != *expected {
                     return Err(Error::not_found(format!("{target} has been replaced")));
-                };
+                }
                 change.push(self.tree.expect(&folder.path, folder.id)?);
                 change.extend([Op::Expect { path: target.clone(), inode }, Op::Link { target, path }]);
                 return Ok(());

@@ -13,7 +13,7 @@
 //! | `stored` | a tree in pactfs |
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
-//! | `drafts`, `turn` | an export's unfinished files, and keeping two exports apart |
+//! | `drafts`, `turn`, `fence` | an export's unfinished files, and keeping two exports apart |
 //! | `staging` | making a new tree appear whole |
 
 #![forbid(unsafe_code)]
@@ -22,6 +22,7 @@ mod accounts;
 mod compare;
 mod drafts;
 mod facts;
+mod fence;
 mod inbound;
 mod kept;
 mod listing;
@@ -34,6 +35,8 @@ mod tree;
 mod turn;
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -42,6 +45,7 @@ use pactfs_types::op::{AttributeChange, Kind, Op, SYSTEM_FOLDER, Stat};
 use pactfs_types::{ErrorKind, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
+use crate::fence::Fence;
 use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
@@ -151,18 +155,29 @@ pub async fn export(
     // The snapshot comes after the turn, so that whoever writes last has the newest.
     let _turn =
         ExportTurn::take(local, patience, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
-    let source = StoredTree::new(&files.consistent().await?, path.clone());
-    let outbound = LocalDestination {
-        tree: tree.clone(),
-        source: source.clone(),
-        keeps_owners,
-        progress: progress.clone(),
-        filesystems: Default::default(),
+    let fence = Arc::new(Fence::raise(local).with_context(|| format!("cannot write in {}", local.display()))?);
+    let copying = async {
+        let source = StoredTree::new(&files.consistent().await?, path.clone());
+        let outbound = LocalDestination {
+            tree: tree.clone(),
+            source: source.clone(),
+            keeps_owners,
+            progress: progress.clone(),
+            filesystems: Default::default(),
+            fence: fence.clone(),
+            has_met_another: Default::default(),
+        };
+        let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
+        let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
+        while outbound.has_met_another.swap(false, Ordering::Relaxed) {
+            mirror(&source, &outbound, false, unchanged, progress).await?;
+        }
+        outbound.sync().with_context(|| format!("cannot sync {}", local.display()))?;
+        anyhow::Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
     };
-    let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
-    let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
-    outbound.sync().with_context(|| format!("cannot sync {}", local.display()))?;
-    Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
+    let copied = copying.await;
+    let lowered = fence.lower().with_context(|| format!("cannot finish {}", local.display()));
+    copied.and_then(|tally| lowered.map(|()| tally))
 }
 
 async fn stage(

@@ -284,11 +284,11 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let findings = &mut *self.findings.lock();
         // Stamping a copy would stamp its other names too. And two files must not stay one, though their bytes are equal.
         let may_keep = |copy: &&Facts| {
-            let is_shared = copy.may_have_other_names && copy.kind == Kind::File;
+            let is_shared = copy.may_have_other_names && copy.kind != Kind::Dir;
             !is_shared || (is_stamped && *findings.kept_for.entry(copy.id).or_insert(original.id) == original.id)
         };
         let kept = copy.filter(may_keep).map(|copy| copy.id);
-        let is_linked = original.kind == Kind::File && original.may_have_other_names;
+        let is_linked = original.kind != Kind::Dir && original.may_have_other_names;
         let state = (original.size, original.mtime_ns, original.ctime_ns);
         let deed = match is_linked.then(|| findings.first_names.entry(original.id)) {
             Some(Entry::Occupied(first)) => {
@@ -298,7 +298,8 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                     "{} changed while it was being copied; run the command again to go on",
                     join(&first.folder.path, &first.name)
                 );
-                (kept.is_none() || kept != first.kept).then(|| Deed::Link(first.folder.clone(), first.name.clone()))
+                (kept.is_none() || kept != first.kept)
+                    .then(|| Deed::Link(first.folder.clone(), first.name.clone(), original.kind))
             }
             entry => {
                 if let Some(Entry::Vacant(first)) = entry {

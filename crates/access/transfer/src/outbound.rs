@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,6 +19,7 @@ use crate::accounts::Database;
 use crate::compare::have_same_bytes;
 use crate::drafts::{PRIVATE, Unfinished, close_draft, create_draft, draft_name, is_draft_name, remove_draft, sweep};
 use crate::facts::{Facts, FileId};
+use crate::fence::{Fence, TOKEN_NAME};
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
@@ -34,6 +37,9 @@ pub struct LocalDestination {
     pub progress: ProgressBar,
     /// A folder on each of the filesystems that the copy lies on, by device.
     pub filesystems: Mutex<BTreeMap<u64, OwnedFd>>,
+    pub fence: Arc<Fence>,
+    /// Whether a listing had another export's token or draft. That export may have written there after the listing.
+    pub has_met_another: AtomicBool,
 }
 
 impl DestinationTree for LocalDestination {
@@ -69,10 +75,13 @@ impl DestinationTree for LocalDestination {
     }
 
     async fn sweep(&self, folder: String) -> Result<()> {
-        self.tree.with(|tree| sweep(tree, folder)).await
+        let fence = self.fence.clone();
+        self.tree.with(move |tree| fence.check().and_then(|()| sweep(tree, folder))).await
     }
 
-    async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
+    async fn perform(&self, folder: &Seen, mut tasks: Vec<NameChange>) -> Result<()> {
+        tasks.retain(|task| !(folder.path.is_empty() && task.name == TOKEN_NAME));
+        self.has_met_another.fetch_or(tasks.iter().any(|task| matches!(task.deed, Deed::Remove)), Ordering::Relaxed);
         let (path, names) = (folder.path.clone(), tasks.iter().map(|task| task.name.clone()).collect());
         let mut drafts = Unfinished { folder: self.tree.with(move |tree| tree.open_folder(&path)).await?, names };
         let (mut ranges, mut contents) = (Vec::new(), Vec::new());
@@ -94,10 +103,11 @@ impl DestinationTree for LocalDestination {
         }
         let stamp_of = |task: &NameChange| task.deed.original().map(|original| self.stamp_for(original));
         let (stamps, path) = (Vec::from_iter(tasks.iter().map(stamp_of)), folder.path.clone());
+        let fence = self.fence.clone();
         let perform_all = move |tree: &LocalTree| {
             tasks.iter().zip(stamps).try_for_each(|(task, stamp)| {
                 let performed =
-                    perform_one(tree, &drafts.folder, task, stamp.transpose()?, small_files.remove(&task.name));
+                    perform_one(tree, &fence, &drafts.folder, task, stamp.transpose()?, small_files.remove(&task.name));
                 performed.with_context(|| format!("cannot write {}", tree.shown(&join(&path, &task.name))))
             })?;
             drafts.names.clear();
@@ -107,7 +117,9 @@ impl DestinationTree for LocalDestination {
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
+        let fence = self.fence.clone();
         let stamp_all = move |tree: &LocalTree| {
+            fence.check()?;
             folders.iter().try_for_each(|(Seen { path, .. }, stamp)| {
                 let stamped = set_stamp(tree, &tree.open_folder(path)?, ".", Kind::Dir, stamp);
                 stamped.with_context(|| format!("cannot set the attributes of {}", tree.shown(path)))
@@ -140,12 +152,14 @@ impl LocalDestination {
 
 fn perform_one(
     tree: &LocalTree,
+    fence: &Fence,
     folder: &OwnedFd,
     task: &NameChange,
     stamp: Option<CopyAttributes>,
     bytes: Option<Bytes>,
 ) -> Result<()> {
     let (name, draft) = (task.name.as_str(), draft_name(&task.name));
+    fence.check()?;
     match &task.deed {
         Deed::Remove => return remove_draft(folder, name),
         Deed::Restamp(original, _) => {
@@ -169,7 +183,7 @@ fn perform_one(
             let kind = if *kind == Kind::Fifo { FileType::Fifo } else { FileType::Socket };
             fs::mknodat(folder, &draft, kind, PRIVATE, 0)?
         }
-        Deed::Link(from, first) => {
+        Deed::Link(from, first, _) => {
             let from = tree.open_folder(&from.path)?;
             fs::linkat(&from, first, folder, &draft, AtFlags::empty())?
         }
@@ -180,6 +194,7 @@ fn perform_one(
             _ => error,
         })?;
     }
+    fence.check()?;
     fs::renameat(folder, &draft, folder, name)?;
     if matches!(task.deed, Deed::Link(..)) {
         // Renaming does nothing if both names are of one file already.

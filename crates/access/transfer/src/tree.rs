@@ -85,7 +85,7 @@ pub enum Deed {
     /// The copy, which has this id, is right but for its attributes.
     Restamp(Facts, FileId),
     /// Makes it another name of the file that has this name in this folder.
-    Link(Seen, String),
+    Link(Seen, String, Kind),
     Remove,
 }
 

@@ -1,7 +1,8 @@
 //! Exports whose destinations overlap take turns, or an older one could put its files over those of a newer one.
 //!
 //! Each marks its top and the folders above it with shared record locks, which end with the process, and then looks for
-//! another's marks. `flock` would wait for ever under `flock FOLDER pactfs export`. Other machines do not see the marks.
+//! another's marks. `flock` would wait for ever under `flock FOLDER pactfs export`. Other machines do not see the marks,
+//! and are [fenced](crate::fence) instead.
 
 use std::fs::File;
 use std::path::Path;

@@ -98,8 +98,6 @@ impl Client {
         {
             match if_any(files.stat(top)).await {
                 Err(error) if error.kind == ErrorKind::Denied => diff.closed_folders = 1,
-                // It loops, and so leads nowhere.
-                Err(error) if error.kind == ErrorKind::Invalid => {}
                 end => *stat = end?.or(stat.take()),
             }
         }
@@ -267,9 +265,12 @@ impl Folder {
     }
 }
 
+/// A path through a link that loops is invalid, and leads nowhere.
 async fn if_any(stat: impl Future<Output = Result<Stat>>) -> Result<Option<Stat>> {
     match stat.await {
-        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Invalid) => {
+            Ok(None)
+        }
         stat => stat.map(Some),
     }
 }

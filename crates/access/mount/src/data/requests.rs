@@ -171,16 +171,16 @@ impl Filesystem for DataRequests {
     }
 
     fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        let attribute = self.table.lock().extended_attribute(number);
-        match attribute.filter(|(its_name, _)| name == *its_name) {
+        let attributes = self.table.lock().extended_attributes(number);
+        match attributes.into_iter().find(|(its_name, _)| name == *its_name) {
             None => reply.error(Errno::ENODATA),
             Some((_, value)) => reply_within(size, &value, reply),
         }
     }
 
     fn listxattr(&self, _: &Request, number: INodeNo, size: u32, reply: ReplyXattr) {
-        let attribute = self.table.lock().extended_attribute(number);
-        reply_within(size, &attribute.map(|(name, _)| format!("{name}\0")).unwrap_or_default(), reply);
+        let attributes = self.table.lock().extended_attributes(number);
+        reply_within(size, &String::from_iter(attributes.iter().map(|(name, _)| format!("{name}\0"))), reply);
     }
 
     fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {

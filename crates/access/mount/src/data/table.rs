@@ -160,16 +160,19 @@ impl ViewNodes {
         }
     }
 
-    /// Its name and value. By a file's version a task can tell whether the file has changed since its snapshot. An overlay
+    /// Their names and values. By a file's version a task can tell whether the file has changed since its snapshot. An overlay
     /// and `mv` keep the attribute, so it also tells where a file or folder came from.
     ///
     /// Only a view that owns all has any. The others share one node among all versions with the same bytes.
-    pub fn extended_attribute(&self, number: INodeNo) -> Option<(&'static str, String)> {
-        let node = self.nodes.get(&number)?;
-        match (&node.identity, &node.body) {
-            (NodeIdentity::Shared { version, .. }, _) => Some(("user.pactfs.version", version.clone()?)),
-            (_, NodeBody::Folder(view, path)) if view.owns_all => Some(("user.pactfs.path", path.to_string())),
-            _ => None,
+    pub fn extended_attributes(&self, number: INodeNo) -> Vec<(&'static str, String)> {
+        match self.nodes.get(&number).map(|node| (&node.identity, &node.body)) {
+            Some((NodeIdentity::Shared { version: Some(version), name, .. }, _)) => {
+                // `cp -a` onto a file replaces only the attributes that its source has, so this one may outlast that.
+                let by_links = if name.is_some() { "user.pactfs.linked" } else { "user.pactfs.alone" };
+                vec![("user.pactfs.version", version.clone()), (by_links, version.clone())]
+            }
+            Some((_, NodeBody::Folder(view, path))) if view.owns_all => vec![("user.pactfs.path", path.to_string())],
+            _ => Vec::new(),
         }
     }
 

@@ -192,7 +192,8 @@ impl RunArgs {
             first = exit_or_end(running.wait(), || txn.ended()) => match first {
                 First::Exit(status) => {
                     let status = Mounted::finish(mounted, status?).await?;
-                    if status.success() && let Err(error) = sharing.check_finished() {
+                    // A command may take a failed read for the end of its file.
+                    if status.success() && let Some(error) = sharing.check_finished().err().or(sharing.failed_read()) {
                         bail!("{error}, so transaction {} changed nothing", txn.id());
                     }
                     return Ok(status);

@@ -151,4 +151,6 @@ fn a_link_that_loops_is_compared_itself() {
     let cluster = Cluster::new();
     cluster.sh("pactfs snapshot create old; pactfs ln -s loop /loop; pactfs snapshot create new");
     assert_eq!(cluster.sh("pactfs snapshot diff old new /loop"), "added    /loop\n");
+    cluster.sh("pactfs rm /loop; pactfs mkdir -p /loop/below; pactfs snapshot create mended");
+    assert_eq!(cluster.sh("pactfs snapshot diff new mended /loop/below"), "added    /loop/below/\n");
 }

@@ -309,7 +309,7 @@ fn an_export_removes_what_a_killed_one_has_left_whatever_was_renamed_since() {
             (ulimit -c 0 -f 100; pactfs export /{top} {top}) || find {top} -name '.pactfs*' | wc -l
             pactfs mv /{top}/{renamed} /{top}/new; pactfs export /{top} {top} >&2; find {top} -name '.pactfs*'"
         ));
-        assert_eq!(printed, format!("2\n{top}/a/b/.pactfs-draft-notes\n"));
+        assert_eq!(printed, format!("3\n{top}/a/b/.pactfs-draft-notes\n"));
     }
 }
 
@@ -418,4 +418,40 @@ fn an_export_waits_for_its_turn_no_longer_than_its_timeout() {
     // To an export this looks like the marks of another.
     rustix::fs::fcntl_lock(&above, rustix::fs::FlockOperation::LockShared).unwrap();
     cluster.try_sh("timeout 100 pactfs export / copy --timeout 10s").failed(1, "another export still writes");
+}
+
+#[test]
+fn hard_links_to_fifos_and_symbolic_links_are_kept_and_parted_as_in_the_original() {
+    let printed = Cluster::new().sh(
+        "mkdir tree; mkfifo tree/fifo; ln -s nowhere tree/link; ln -P tree/fifo tree/fifo.2; ln -P tree/link tree/link.2
+        links() { pactfs export $1 $2 >&2; echo $(stat -c %h $2/*); }
+        pactfs import tree /tree >&2; links /tree back; pactfs import tree /tree; pactfs export /tree back
+        pactfs snapshot create old >&2; pactfs cp --at old -r /tree /revived >&2; links /revived revived
+        for name in fifo link; do rm tree/$name.2; cp -a tree/$name tree/$name.2; done
+        pactfs import tree /tree >&2; links /tree back",
+    );
+    assert_eq!(printed, format!("2 2 2 2\n{}2 2 2 2\n1 1 1 1\n", "0 copied (0 B), 4 unchanged\n".repeat(2)));
+}
+
+#[test]
+fn an_export_undoes_none_that_another_machine_has_finished_meanwhile() {
+    if !crate::support::can_mount() {
+        return;
+    }
+    let cluster = cluster();
+    for (older, newer) in [("", ""), ("", "/a"), ("/a", "")] {
+        // The older is held up in comparing a file, when it has no draft yet that the newer would remove.
+        let script = format!("echo newer | pactfs put - /tree/a/b/f; pactfs export /tree{newer} two/copy{newer}");
+        let beside = midway(&cluster, "read", &script);
+        // Two mounts stand for the two machines, since neither sees the other's locks on folders.
+        let printed = cluster.sh(&format!(
+            "mkdir -p one two; pactfs mount one >&2 & pactfs mount two >&2 & trap 'kill $(jobs -p); wait' EXIT
+            until mountpoint -q one && mountpoint -q two; do sleep 0.05; done
+            pactfs put large /tree/a/same; echo first | pactfs put - /tree/a/b/f; pactfs export /tree one/copy >&2
+            echo older | pactfs put - /tree/a/b/f
+            {beside} pactfs export /tree{older} one/copy{older} &> said || grep -o 'has taken over' said
+            cat one/copy/a/b/f; find one/copy -name '.pactfs*'"
+        ));
+        assert_eq!(printed, "has taken over\nnewer\n");
+    }
 }

@@ -4,7 +4,7 @@
 //!
 //! - If it has not, the whole transaction came in one request, and the coordinator itself runs it again on a newer
 //!   snapshot. After a few losses a short one *runs alone*: inside the sequencer, once all earlier batches are decided,
-//!   where nothing can change under it.
+//!   where nothing can change under it. A long one gets a turn, as below.
 //! - If it has, only the client can run the work again. After a few losses its retry gets a [turn](crate::turns), and
 //!   commits that would spoil that turn wait here.
 //!
@@ -96,6 +96,7 @@ impl Coordinator {
         let mut is_long = std::mem::replace(&mut pending.progress.has_asked, true) && is_large;
         // The first keeps its place, so that it waits again only for those who came before it.
         let mut claims = Vec::new();
+        let mut turn = None;
         loop {
             let long_commit =
                 if is_long { Some(self.admit_long_commit(&pending.open.session.user).await) } else { None };
@@ -114,6 +115,11 @@ impl Coordinator {
                     pending.progress.transaction.iter_mut().for_each(|transaction| draft.unstage(transaction));
                     decision.map_or(PassResult::Lost, PassResult::Decided)
                 };
+                if let (PassResult::Lost, false, Some(lost)) =
+                    (&pass, pending.steps.was_brief, &pending.progress.transaction)
+                {
+                    this.turns.note_loss(pending.open.id, &pending.progress.losses, lost, draft);
+                }
                 (pass, pending)
             };
             let pass;
@@ -135,6 +141,12 @@ impl Coordinator {
                 PassResult::Waits(Wait::Turn(place)) => held_back.insert(place).turn_is_over().await,
                 PassResult::Lost => {
                     losses += 1;
+                    if !pending.steps.was_brief {
+                        let progress = &mut *pending.progress;
+                        (progress.turn, progress.losses) = (None, self.turns.take_losses(pending.open.id));
+                        drop(turn.take());
+                        turn = self.take_turn(&pending.open, &mut progress.losses).await?;
+                    }
                     self.rerun(&mut pending).await;
                 }
             }

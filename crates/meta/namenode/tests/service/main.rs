@@ -197,13 +197,24 @@ async fn so_is_the_memory_that_they_hold() {
 /// Each batch has room for one winner, so without turns most of these would lose until they were refused.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
-    let namenodes = Namenodes::start(|_| ());
+    contend_for_one_row(100, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_do_those_that_are_too_long_to_run_alone() {
+    contend_for_one_row(40, 300).await;
+}
+
+/// Each of `rivals` transactions of one request must commit.
+async fn contend_for_one_row(rivals: u64, mkdirs: usize) {
+    let namenodes = Namenodes::start(|config| config.turn_max = Duration::from_secs(600));
     let ada = &namenodes.session(Role::User, "ada").await;
-    let mut seen = join_all((0..100).map(|seq| async move {
+    let mut seen = join_all((0..rivals).map(|seq| async move {
         let write = Op::WriteNote { path: path("/hot"), note: seq.to_string().into() };
         let make = Op::Mkdir { path: path("/hot"), parents: true, mode: None };
-        match ada.begin(seq, vec![make, Op::ReadNote { path: path("/hot") }, write], true).await {
-            Ok(Executed::Committed { results: Some(mut results) }) => Some(results.remove(0).unwrap().remove(1)),
+        let step = [vec![make; mkdirs], vec![Op::ReadNote { path: path("/hot") }, write]].concat();
+        match ada.begin(seq, step, true).await {
+            Ok(Executed::Committed { results: Some(mut results) }) => Some(results.remove(0).unwrap().remove(mkdirs)),
             // The answer to a request that was sent again.
             Ok(Executed::Committed { results: None }) => None,
             other => panic!("{other:?}"),

@@ -54,6 +54,8 @@ fn a_task_that_ignores_a_failed_read_does_not_commit() {
     datanodes.iter().for_each(|datanode| _ = rig.sh(&format!("rm -r cluster/{datanode}")));
     datanodes.iter().for_each(|datanode| rig.restart(datanode));
     rig.put("/in", "x\n");
+    let run = "pactfs run -- sh -c 'pactfs cat /reference | wc -c | pactfs put - /count'";
+    check_says(&rig.refused(run), &["corrupt or missing", "changed nothing"]);
     for (keys, read) in [("", "pactfs cat "), ("mount = true", "cat $PACTFS_MOUNT")] {
         if keys.is_empty() || crate::support::can_mount() {
             let stages = format!("max_attempts = 1\n[map]\n{keys}\ncommand = 'wc -c < <({read}/reference)'");
