@@ -317,7 +317,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -688,6 +688,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [sqlite-overwrites-a-transactions-row](sqlite-overwrites-a-transactions-row.md) | SQLite overwrote a row that a transaction had committed |
+| [sqlite-wal-confirms-a-refused-commit](sqlite-wal-confirms-a-refused-commit.md) | SQLite in WAL mode confirmed a commit that a quota had refused |
 | [sqlite-wal-on-two-mounts-loses-committed-rows](sqlite-wal-on-two-mounts-loses-committed-rows.md) | SQLite in WAL mode lost rows on two mounts |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
@@ -756,6 +757,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
 | [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |
 | [unlock-at-one-gibibyte-hides-a-failed-commit](unlock-at-one-gibibyte-hides-a-failed-commit.md) | An unlock at 1 GiB hid a failed commit |
+| [unlock-hides-writes-to-a-replaced-file](unlock-hides-writes-to-a-replaced-file.md) | An unlock succeeded though writes to a replaced file were lost |
 | [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
@@ -795,7 +797,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-misses-own-writes-after-a-vanished-file](writer-misses-own-writes-after-a-vanished-file.md) | A writer missed its own appends after another file had vanished |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
-| [writes-from-before-a-pause-commit-after-the-lock](writes-from-before-a-pause-commit-after-the-lock.md) | Writes from before a pause can commit after their lock file has passed on (open) |
+| [writes-from-before-a-pause-commit-after-the-lock](writes-from-before-a-pause-commit-after-the-lock.md) | Writes from before a pause can commit after their lock file has passed on |
 | [writes-stall-for-seconds](writes-stall-for-seconds.md) | Writes stall for over 2 s on a very large, overloaded cluster (open) |
 | [writes-through-fsspec-caches](writes-through-fsspec-caches.md) | fsspec's caches lost writes, and kept aborted ones |
 | [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append |

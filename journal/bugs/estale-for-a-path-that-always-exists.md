@@ -4,8 +4,13 @@
 
 **Cause.** The kernel follows a path one name at a time. A folder that has moved is stale, and the kernel tries again only once.
 
-**Why it is open.** The second try would have to follow the whole path in one snapshot, and the kernel does not say where a path begins. That was not tried.
+**Fixed in part.** On its second try a thread reserves each folder that it finds. If that has moved by its next lookup, the mount finds it again, and if it has been removed, reads the reserved snapshot. The kernel may keep none of those names, so no later call by path is taken for the rest of this one.
+That mends `open`, `stat`, `access` and `chdir`. The test swaps back to back again.
 
-**Test.** `bugs/open/estale-for-a-path-that-always-exists`.
+**Cost.** For 10 s after a second try, each folder on its path costs a request.
+
+**Why the rest is open.** A change cannot be made in a snapshot. It would have to find the folder again and repeat until it wins, which was not built.
+
+**Test.** `mount::open_files::a_path_that_exists_in_every_commit_is_always_found` and `so_is_a_deep_one_whose_folders_are_swapped_or_replaced_back_to_back`, and `bugs/open/estale-for-a-path-that-always-exists` for the rest.
 
 **Found by.** A test that failed now and then.

@@ -4,8 +4,12 @@
 
 **Cause.** Writes are given up only when the node has no other writer, since a layer mixes all their writes.
 
-**Why it is open.** To give the layer up would lose the other's accepted writes. A fix must record whose each byte is, and take some out of a layer whose commit may be in doubt. It was not tried.
+**Fixed in part.** A layer records whose each append is. A failed `close` ends the commit that is under way, and once that is known to have aborted its appends are taken out (`withdrawing.rs`).
 
-**Test.** `bugs/open/failed-close-commits-beside-another-appender`.
+**Cost.** Readers of that node get `ESTALE`, as when an append lands elsewhere.
+
+**Why the rest is open.** The node is then no version of the file, which would cost a writer in place its accepted writes.
+
+**Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
 
 **Found by.** An independent test of the clients.

@@ -4,8 +4,12 @@
 
 **Cause.** A lock reloads only its own file. Any other keeps the version that was opened.
 
-**Why it is open.** The mount cannot tell the ledger from a file that the same process reads without the lock, which is promised its version. No fix was tried.
+**Fixed in part.** A lock gives the other files that its process reads whatever has been appended to them. That changes no byte which they have.
 
-**Test.** `bugs/open/lock-file-holder-reads-old-ledger`.
+**Cost.** One more request for each lock, if its process has such files open.
+
+**Why the rest is open.** A ledger that has been rewritten keeps its version. The mount cannot tell it from a file that the same process reads without the lock, which is promised that.
+
+**Test.** `mount::under_locks::a_lock_files_holder_reads_what_the_last_has_appended_to_a_ledger`, and `bugs/open/lock-file-holder-reads-old-ledger` for the rest.
 
 **Found by.** An independent test of [the fixes to the mount](../mount-rules.md).

@@ -4,8 +4,12 @@
 
 **Cause.** A short range guards only its own bytes.
 
-**Why it is open.** Such a program makes the same calls as one that locks records, which must be reloaded. To tell them apart, a version would have to say whether its writer held a lock. That needs a new stored field, and was not built. See [the options](../mount-rules.md#what-a-lock-guards).
+**Fixed in part.** After a conversion that has reloaded the file, its descriptor may not write over the bytes that changed, until it unlocks or locks other bytes (`conversions.rs`). A program that locks records writes only those, which the lock has kept the same.
 
-**Test.** `bugs/open/lock-on-one-byte-lets-the-rest-be-reloaded`.
+**Cost.** Each such write first reads its range in both versions.
+
+**Why the rest is open.** A program that goes on to lock another byte makes the same calls as one that marks a file as in use and then takes its turn, which must be reloaded and may write anything. To tell them apart, a version would have to say whether its writer held a lock. That needs a new stored field, and was not built. See [the options](../mount-rules.md#what-a-lock-guards).
+
+**Test.** `mount::under_locks::a_converted_lock_lets_nothing_be_undone_that_was_written_beneath_it`, and `bugs/open/lock-on-one-byte-lets-the-rest-be-reloaded` for the rest.
 
 **Found by.** Reading, while [SQLite's lost row](sqlite-overwrites-a-transactions-row.md) was fixed.

@@ -4,8 +4,18 @@
 
 **Cause.** Its `read` had put the page back in the cache, so the mapping asked for nothing that could be refused.
 
-**Why it is open.** The read must succeed, since an open file keeps its version, and no request comes between it and the store. To keep the lease for every descriptor that could be mapped would let an idle SQLite connection shut out all other mounts.
+**Fixed in part.** Pages that were read without the lease are dropped when their process asks for the file's stat. Python does that before every `mmap`, and so does any program that maps a whole file. The first touch then gets `SIGBUS`.
 
-**Test.** `bugs/open/mapping-after-a-read-loses-its-stores`.
+**Cost.** Such a descriptor fetches its pages again after each `fstat`.
+
+**Why the rest is open.** If the size is known already, no request comes between the read and the store. The read must succeed, since an open file keeps its version, and the lease must have gone, since an idle holder gives way. These ways were weighed, and none was built:
+
+| option | why not |
+|---|---|
+| Drop the page as the read is answered | The drop races with the program, which is awake first. |
+| Send `SIGBUS` when the page is written back | It is too late for a program that exits with its mapping, and kills one that checks `msync`. |
+| Direct I/O for every descriptor that can be mapped for writing | The kernel then drops all pages at each `mmap`, which would close this. It needs Linux 6.6, and every such read would pin its buffer, which brings back [a wider loss](read-into-a-mapping-is-lost.md). |
+
+**Test.** `mount::late_mappings::one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read`, and `bugs/open/mapping-after-a-read-loses-its-stores` for the rest.
 
 **Found by.** An independent test of [the fixes to the mount](../mount-rules.md).

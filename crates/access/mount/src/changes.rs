@@ -48,7 +48,7 @@ impl Tree {
     }
 
     /// The kernel may have kept a folder's name, so this is what finds out whether that still leads there.
-    pub async fn stat_folder(&self, tenant: &Tenant, node: &Node) -> Result<Stat> {
+    pub async fn stat_folder(&self, tenant: &Tenant, node: &Node, thread: u32) -> Result<Stat> {
         if node.state.lock().stat.links == 0 {
             return Ok(self.shown(node));
         }
@@ -57,7 +57,7 @@ impl Tree {
             return Ok(self.shown(node));
         }
         let asked = self.asking();
-        let stat = last_stat(self.ask(tenant, node, |path| vec![stat_op(path)]).await?)?;
+        let stat = last_stat(self.ask_for_thread(tenant, node, thread, |path| vec![stat_op(path)]).await?)?;
         node.state.lock().learn(&stat, asked.tick);
         self.trust(node, asked);
         Ok(self.with_naming_time(stat))
@@ -96,11 +96,13 @@ impl Tree {
         Ok(())
     }
 
-    pub async fn check_rights(&self, tenant: &Tenant, node: &Node, rights: Rights) -> Result<()> {
+    pub async fn check_rights(&self, tenant: &Tenant, node: &Node, thread: u32, rights: Rights) -> Result<()> {
         if node.state.lock().stat.links == 0 {
             return removed::check_rights(tenant, node, rights).await;
         }
-        self.ask(tenant, node, |path| vec![Op::CheckRights { path: path.clone(), rights }]).await.map(drop)
+        self.ask_for_thread(tenant, node, thread, |path| vec![Op::CheckRights { path: path.clone(), rights }])
+            .await
+            .map(drop)
     }
 
     /// The kernel holds the node's lock, so no write is under way.

@@ -127,6 +127,9 @@ impl Tree {
                 Err(error) => return Err(self.lose_to(node, error.into())),
             }
         }
+        if node.state.lock().remove_withdrawn() {
+            return Ok(());
+        }
         let mut resends = 0;
         loop {
             let is_diverged = node.state.lock().is_diverged;
@@ -135,7 +138,17 @@ impl Tree {
             }
             let (txn, sent) = self.send(node, layer, |_| None).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
-            node.state.lock().check_no_loss()?;
+            {
+                let state = &mut *node.state.lock();
+                state.check_no_loss()?;
+                if !state.withdrawn.is_empty() {
+                    state.doubt = txn;
+                    return Ok(());
+                }
+            }
+            if error.is_revocation() && self.withdraw_revoked(node, layer.author.tenant.number, error.clone().into()) {
+                return Ok(());
+            }
             let holder = node.shared.locks.holder(&layer.author.tenant);
             match error.kind {
                 ErrorKind::Exists if layer.only_appends && !is_diverged => {
@@ -159,7 +172,7 @@ impl Tree {
                     return Err(self.lose_to(node, FuseError::IO));
                 }
                 ErrorKind::Expired if has_lost_fence(layer).await => {
-                    tracing::warn!("{} was appended to by a program that has lost its lock", describe(node));
+                    tracing::warn!("{} was written by a program that has lost its lock", describe(node));
                     return Err(self.lose_to(node, FuseError::IO));
                 }
                 ErrorKind::Conflict | ErrorKind::Expired if resends < RESENDS_MAX => resends += 1,
@@ -200,9 +213,13 @@ impl Tree {
             }
         }
         let (path, given_up) = (&layer.author.path, node.given_up.notified());
+        let is_wanted = || {
+            let state = node.state.lock();
+            state.loss.is_none() && state.withdrawn.is_empty()
+        };
         let sent = tokio::select! {
             biased;
-            () = async { if node.state.lock().loss.is_none() { given_up.await } } => None,
+            () = async { if is_wanted() { given_up.await } } => None,
             sent = self.send_to(node, layer, Vec::from_iter(first(path)), path, &mut txn) => Some(sent),
         };
         // A commit goes on though nobody waits for it.

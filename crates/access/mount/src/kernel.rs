@@ -148,7 +148,11 @@ impl KernelRequests {
 
     fn entry(&self, node: &Node) -> KernelEntry {
         let (time, is_calm) = (self.time_to_keep(node), !self.tree.nodes.lock().is_restless(node));
-        let name_time = if node.kind == Kind::Dir && is_calm { time.max(self.folder_name_time) } else { time };
+        let name_time = match node.kind {
+            Kind::Dir if is_calm => time.max(self.folder_name_time),
+            Kind::Dir => Duration::ZERO,
+            _ => time,
+        };
         // This answer gives the node's own number for the inode's, which programs must not see unless they are the same.
         let stat_time = if node.number == usual_number(node.inode) { time } else { Duration::ZERO };
         let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
@@ -367,7 +371,7 @@ impl KernelRequests {
             found => self.answer(request, found)?,
         };
         if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
-            node = self.answer(request, self.tree.guard_special(&tenant, &link, node).await)?;
+            node = self.answer(request, self.tree.guard_special(&tenant, &link, node, request.thread).await)?;
         }
         Ok(self.entry(&node))
     }
@@ -388,7 +392,9 @@ impl KernelRequests {
         }
         let node = self.tree.node(ino)?;
         if node.kind == Kind::Dir {
-            return match async { self.tree.stat_folder(&*self.caller(request).await?, &node).await }.await {
+            return match async { self.tree.stat_folder(&*self.caller(request).await?, &node, request.thread).await }
+                .await
+            {
                 // Root seldom has a user, and its tools must still see that there is a mount.
                 Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => Ok((Duration::ZERO, bare_folder(ino, 0))),
                 stat => Ok(self.attributes(&node, &self.answer(request, stat)?)),
@@ -402,6 +408,7 @@ impl KernelRequests {
         if handle.is_none() {
             self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;
+            self.tree.drop_unleased_pages_for(&node, request.thread).await;
             has_true_links = tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok();
         }
         node.check_may_be_followed(handle, request.thread)?;
@@ -452,7 +459,7 @@ impl KernelRequests {
         if node.kind == Kind::Symlink || (node.kind != Kind::Dir && rights == Rights::default()) {
             return Ok(());
         }
-        self.answer(request, self.tree.check_rights(&*self.caller(request).await?, &node, rights).await)
+        self.answer(request, self.tree.check_rights(&*self.caller(request).await?, &node, request.thread, rights).await)
     }
 
     pub async fn readlink(&self, request: &Call, ino: INodeNo) -> Result<PathBuf> {
@@ -562,7 +569,7 @@ impl KernelRequests {
         // The kernel only sees to it that somebody may run it.
         if flags.0 & OPENED_TO_RUN != 0 {
             let rights = Rights { execute: true, ..Rights::default() };
-            self.answer(request, tree.check_rights(&tenant, &node, rights).await)?;
+            self.answer(request, tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         }
         let opening = opening(request, flags);
         let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
@@ -597,7 +604,7 @@ impl KernelRequests {
             file.note_failed_close();
             file.node.state.lock().has_failed_a_close = true;
         }
-        Ok(flushed.and(unlocked).and(file.check_not_overtaken())?)
+        Ok(flushed.and(unlocked).and(file.check_may_write())?)
     }
 
     pub async fn fsync(&self, ino: INodeNo, handle: FileHandle) -> Result<()> {
@@ -617,7 +624,7 @@ impl KernelRequests {
         }
         let file = self.tree.file(handle)?;
         self.tell(&file, self.tree.commit(&node).await)?;
-        Ok(file.check_not_overtaken()?)
+        Ok(file.check_may_write()?)
     }
 
     pub async fn fallocate(&self, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags) -> Result<()> {
@@ -743,14 +750,15 @@ impl KernelRequests {
             return Ok(self.tree.snapshots.open_folder(&*self.caller(request).await?, ino).await?);
         }
         let (tenant, node) = (self.caller(request).await?, self.tree.node(ino)?);
-        self.tree.threads.end_path(request.thread);
         // With a maximum age the listing is worth having anyway, and proves the right to it.
         let may_fetch = !self.tree.max_age.is_zero() && node.state.lock().stat.links > 0;
         if !may_fetch {
-            self.tree.check_rights(&tenant, &node, Rights { read: true, ..Rights::default() }).await?;
+            let rights = Rights { read: true, ..Rights::default() };
+            self.answer(request, self.tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         } else if !self.tree.has_listed(&tenant, &node) {
             self.answer(request, self.tree.recall_or_list(&tenant, &node).await)?;
         }
+        self.tree.threads.end_path(request.thread);
         let handle = FileHandle(self.tree.tick());
         self.listings.open(handle, tenant, node);
         Ok(handle)

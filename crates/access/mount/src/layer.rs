@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use fuser::FileHandle;
 use pactfs_client::{Change, LockHolder};
 use pactfs_types::FsPath;
 use pactfs_types::op::{AttributeChange, Op, Piece, WriteAt};
@@ -90,7 +91,7 @@ pub struct Layer {
     pub only_appends: bool,
     /// Whether its last edit was an append, of which more may be on its way.
     pub ends_in_append: bool,
-    /// The session of a lock on some file, under which it was appended to. It commits only while that lasts.
+    /// The session of a lock on some file, under which it was edited. It commits only while that lasts.
     pub fence: Option<LockHolder>,
     /// The file's, with this layer.
     pub size: u64,
@@ -107,6 +108,8 @@ pub struct Layer {
     patches: BTreeMap<u64, Patch>,
     /// The latest writes, which lie over the patches.
     tail: (u64, BytesMut),
+    /// Which open file has appended each range.
+    appends: Vec<(FileHandle, Range<u64>)>,
     charge: Arc<Charge>,
 }
 
@@ -127,6 +130,7 @@ impl Layer {
             floor: 0,
             patches: BTreeMap::new(),
             tail: Default::default(),
+            appends: Vec::new(),
             charge: Arc::new(Charge { total: buffers.0.clone(), own: AtomicUsize::new(0) }),
         }
     }
@@ -158,6 +162,28 @@ impl Layer {
         } else {
             self.tail.1.extend_from_slice(&data);
         }
+    }
+
+    pub fn note_append(&mut self, file: FileHandle, range: Range<u64>) {
+        match self.appends.last_mut() {
+            Some((last, before)) if *last == file && before.end == range.start => before.end = range.end,
+            _ => {
+                self.charge.add(size_of::<(FileHandle, Range<u64>)>());
+                self.appends.push((file, range));
+            }
+        }
+    }
+
+    pub fn appenders(&self) -> impl Iterator<Item = FileHandle> {
+        self.appends.iter().map(|(file, _)| *file)
+    }
+
+    /// Returns whether it had any. The rest of a layer that only appends closes up as it commits.
+    pub fn remove_appends_of(&mut self, files: &[FileHandle]) -> bool {
+        self.close_tail();
+        let removed = Vec::from_iter(self.appends.extract_if(.., |(file, _)| files.contains(file)));
+        removed.iter().for_each(|(_, range)| self.clear(range.clone()));
+        !removed.is_empty()
     }
 
     pub fn truncate(&mut self, size: u64) {

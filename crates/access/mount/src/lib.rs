@@ -11,10 +11,10 @@
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
-//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `layer`, `commits`, `losses`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill`, `local_copies` | open files, and what they read |
+//! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
-//! | `door`, `following`, `reloading`, `holding` | system calls on our own mount, and moving a node on to a newer version |
+//! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
@@ -25,6 +25,7 @@ mod attributes;
 mod call;
 mod changes;
 mod commits;
+mod conversions;
 mod copying;
 mod data;
 mod dispatch;
@@ -41,6 +42,7 @@ mod layer;
 mod leases;
 mod listing_cache;
 mod listings;
+mod local_copies;
 mod lock_table;
 mod lock_users;
 mod locks;
@@ -73,6 +75,7 @@ mod tree;
 mod trouble;
 mod upkeep;
 mod wal;
+mod withdrawing;
 mod writing;
 
 use pactfs_client::{Client, Files};

@@ -53,6 +53,11 @@ impl Tree {
         fence
     }
 
+    /// For an edit that names no thread, as a mapping's stores do not.
+    pub async fn fence_of_opener(&self, file: &OpenFile) -> Option<LockHolder> {
+        self.fence_of_writer(file, file.process?).await
+    }
+
     /// Finds the open files by which a process reads this file, and which it has not opened itself.
     pub async fn note_inherited_readers(&self, node: &Node, process: u32) -> Result<()> {
         let versions = self.versions_of(node);
@@ -128,10 +133,6 @@ impl Tree {
         };
         let (is_fenced, is_lockers, has_writers) = {
             let state = node.state.lock();
-            if state.stat.links == 0 {
-                // The lock's next holder misses nothing.
-                return Ok(());
-            }
             (state.layers().any(|it| it.fence.is_some()), state.last_writer == taking.thread, state.has_writers())
         };
         // They must not commit once another may have had the lock.

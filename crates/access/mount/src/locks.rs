@@ -97,12 +97,17 @@ impl Tree {
         }
         let database = database_of(node, &asked.range).filter(|_| asked.held().is_none() && !self.is_transaction);
         let connects = database.is_some() && asked.range.start == CONNECTED_BYTE;
+        let held = locks.table.lock().kept_without(asked.owner(), &asked.lock(false));
+        let converted = node.state.lock().base.clone().filter(|_| asked.adds_nothing(false, &held));
         loop {
             if connects && locks.table.lock().processes_at(CONNECTED_BYTE).is_empty() {
                 self.acquire(request, asked, true, taking, waits).await?;
             }
             let mut kept = self.acquire(request, asked, is_exclusive, taking, waits).await?;
             let mut caught_up = self.catch_up(asked.file, covered, &[asked.owner()], false).await;
+            if matches!(caught_up, Ok(None)) {
+                caught_up = self.follow_other_files(asked.file, process).await.map(|()| None);
+            }
             if let Some(database) = &database {
                 kept.clear();
                 caught_up = self.admit_to_database(database, node, process, connects).await.and(caught_up);
@@ -115,6 +120,7 @@ impl Tree {
             self.reduce(asked, &kept).await;
             self.outwait(request, asked, obstacle?, process, waits).await?;
         }
+        asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
         if !self.max_age.is_zero() {
             self.forget_listings();
         }
@@ -279,12 +285,18 @@ impl Tree {
     pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
         let committed = self.release_range(asked).await;
         self.lift_fence(asked);
+        let holds_none = asked.file.node.shared.locks.table.lock().taking(asked.owner()).is_none();
+        asked.file.conversion.lock().take_if(|it| it.owner == asked.owner() && holds_none);
         committed
     }
 
     async fn release_range(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
         let node = &asked.file.node;
-        let check_no_loss = || if asked.file.access.write { node.state.lock().check_no_loss() } else { Ok(()) };
+        let check_no_loss = || {
+            let state = node.state.lock();
+            let own = state.files.iter().find(|it| it.handle == asked.file.handle).and_then(|it| it.loss);
+            state.loss.or(own).filter(|_| asked.file.access.write).map_or(Ok(()), Err)
+        };
         // Its owner may believe that it holds a lock which was lost, with all that was written under it.
         let Some(was_exclusive) = asked.held() else { return check_no_loss() };
         let mut committed = Ok(());

@@ -53,10 +53,8 @@ impl Tree {
         }
         let mut has_committed = false;
         for _ in 0..TRIES_MAX {
-            let files = if reserves { tenant.files.consistent().await? } else { tenant.files.clone() };
-            let asked @ Asked { tick: asked_at, .. } = self.asking();
-            let (path, answered) = self.run_at(&files, link, |path| vec![stat_op(path)]).await?;
-            let stat = last_stat(answers_of(answered)?)?;
+            let (found, stat) = self.stat_name(tenant, link, reserves.then_some(thread)).await?;
+            let asked @ Asked { tick: asked_at, .. } = found.asked;
             // The open that follows cannot ask for another try, so its snapshot must have what this mount has written.
             if reserves && !std::mem::replace(&mut has_committed, true) && self.commit_appends(stat.inode, thread).await
             {
@@ -69,12 +67,57 @@ impl Tree {
                     let shared = std::mem::replace(&mut node, nodes.add_retired(link, stat, asked_at));
                     nodes.forget(shared.number, 1);
                 }
-                self.threads.reserve(thread, Reservation { node: node.number, tenant: tenant.number, files, path });
+            } else if reserves && node.kind == Kind::Dir {
+                nodes.note_restless(link);
+            }
+            if reserves {
+                self.threads.reserve(thread, link.folder.number, Reservation { node: node.number, ..found });
             }
             self.trust(&node, asked);
             return Ok(node);
         }
         Err(FuseError::STALE)
+    }
+
+    /// Also says where it was found, in a reservation that has yet to get its node. `retrier` is a thread on its second try.
+    async fn stat_name(&self, tenant: &Tenant, link: &Link, retrier: Option<u32>) -> Result<(Reservation, Stat)> {
+        let files = if retrier.is_some() { tenant.files.consistent().await? } else { tenant.files.clone() };
+        let (asked, node) = (self.asking(), link.folder.number);
+        let folder = retrier.and_then(|thread| self.threads.just_found(thread, tenant.number, node));
+        let folder = match (self.run_at(&files, link, |path| vec![stat_op(path)]).await, folder) {
+            (Err(FuseError::STALE), Some(folder)) => folder,
+            (ran, _) => {
+                let (path, answered) = ran?;
+                let found = Reservation { node, tenant: tenant.number, files, path, asked };
+                return Ok((found, last_stat(answers_of(answered)?)?));
+            }
+        };
+        let folder = match find_path(&files, &link.folder).await {
+            Ok(path) => Reservation { files, path, asked, ..folder },
+            Err(FuseError::STALE) => folder,
+            Err(fault) => return Err(fault),
+        };
+        let path = join(&folder.path, &link.name)?;
+        let stat = last_stat(folder.files.run(vec![stat_op(&path)]).await?)?;
+        Ok((Reservation { path, ..folder }, stat))
+    }
+
+    /// As [`Self::ask`], for the request with which a call by path ends. A second try falls back on its lookup's snapshot.
+    pub async fn ask_for_thread(
+        &self,
+        tenant: &Tenant,
+        node: &Node,
+        thread: u32,
+        ops: impl Fn(&FsPath) -> Step,
+    ) -> Result<Vec<Answer>> {
+        let found = self.threads.just_found(thread, tenant.number, node.number);
+        if node.kind == Kind::Dir && found.is_some() {
+            self.threads.end_path(thread);
+        }
+        match (self.ask(tenant, node, &ops).await, found) {
+            (Err(FuseError::STALE), Some(found)) => Ok(found.files.run(ops(&found.path)).await?),
+            (answers, _) => answers,
+        }
     }
 
     /// Returns whether the file had any. It may not wait for the door.
@@ -102,11 +145,11 @@ impl Tree {
 
     /// The kernel opens FIFOs and sockets without asking us. So a tenant who may not use one is given a file in its place,
     /// which cannot be opened. A FIFO takes both rights, since we never learn which end is opened.
-    pub async fn guard_special(&self, tenant: &Tenant, link: &Link, node: Arc<Node>) -> Result<Arc<Node>> {
+    pub async fn guard_special(&self, tenant: &Tenant, link: &Link, node: Arc<Node>, thread: u32) -> Result<Arc<Node>> {
         let to_use = Rights { read: node.kind == Kind::Fifo, write: true, ..Rights::default() };
-        let mut checked = self.check_rights(tenant, &node, to_use).await;
+        let mut checked = self.check_rights(tenant, &node, thread, to_use).await;
         if checked == Err(FuseError(Errno::EACCES)) {
-            checked = self.check_rights(tenant, &node, Rights { own: true, ..Rights::default() }).await;
+            checked = self.check_rights(tenant, &node, thread, Rights { own: true, ..Rights::default() }).await;
         }
         let Err(fault) = checked else { return Ok(node) };
         self.give_back(&node);
@@ -209,15 +252,10 @@ impl Tree {
 
     /// A path to a file that has none of the names that we know: it has been moved or linked, or its folder has been moved.
     async fn find(&self, tenant: &Tenant, node: &Node) -> Result<FsPath> {
-        let find = async |files: &Files, node: &Node| {
-            let find = Op::Find { inode: node.inode, seen_at: node.path().unwrap_or_else(|_| FsPath::root()) };
-            let found = files.run(vec![find]).await.map_err(FuseError::of_known_file)?.pop();
-            if let Some(Answer::Path(path)) = found { Ok(path) } else { Err(FuseError::IO) }
-        };
         let files = tenant.files.consistent().await?;
-        match (find(&files, node).await, node.names().first()) {
+        match (find_path(&files, node).await, node.names().first()) {
             (Err(FuseError::STALE), Some(Link { folder, name })) => {
-                let path = join(&find(&files, folder).await?, name)?;
+                let path = join(&find_path(&files, folder).await?, name)?;
                 let is_same = Op::Expect { path: path.clone(), inode: node.inode };
                 files.run(vec![is_same]).await.map(|_| path).map_err(FuseError::of_known_file)
             }
@@ -282,6 +320,7 @@ impl Tree {
     }
 
     pub async fn remove(self: &Arc<Self>, tenant: &Tenant, link: &Link, what: Removal) -> Result<()> {
+        self.commit_checkpoint(link).await?;
         let remove = async |first: Step| {
             let (_paths, path) = (self.paths.read().await, link.path()?);
             let ops = first.into_iter().chain([Op::Remove { path, what }]).collect();
@@ -386,4 +425,11 @@ impl Tree {
         self.lease_news.notify_one();
         Ok(true)
     }
+}
+
+/// Where a node is now, whoever has moved it.
+async fn find_path(files: &Files, node: &Node) -> Result<FsPath> {
+    let find = Op::Find { inode: node.inode, seen_at: node.path().unwrap_or_else(|_| FsPath::root()) };
+    let found = files.run(vec![find]).await.map_err(FuseError::of_known_file)?.pop();
+    if let Some(Answer::Path(path)) = found { Ok(path) } else { Err(FuseError::IO) }
 }

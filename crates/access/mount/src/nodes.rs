@@ -196,7 +196,7 @@ impl Nodes {
             }
         }
         if stat.kind == Kind::Dir && self.at(link).is_some_and(|before| before.inode != stat.inode) {
-            self.replaced.insert(link.key(), Instant::now());
+            self.note_restless(link);
         }
         let node = found.unwrap_or_else(|| self.add(stat, asked_at));
         self.keep(node.number);
@@ -213,10 +213,14 @@ impl Nodes {
         node
     }
 
-    /// Whether another client has lately replaced the folder of this name. The kernel should then not keep the name, or a
-    /// call would waste its first try on it.
+    /// Whether another client has lately replaced the folder of this name, or a second try has passed it. The kernel must then
+    /// not keep the name, or a call would waste its first try on it, or be taken for the rest of that second try.
     pub fn is_restless(&self, node: &Node) -> bool {
         !self.replaced.is_empty() && node.names().iter().any(|link| self.replaced.contains_key(&link.key()))
+    }
+
+    pub fn note_restless(&mut self, link: &Link) {
+        self.replaced.insert(link.key(), Instant::now());
     }
 
     pub fn forget_old_replacements(&mut self) {

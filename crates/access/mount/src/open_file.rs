@@ -9,6 +9,7 @@ use pactfs_client::LockHolder;
 use parking_lot::Mutex;
 
 use crate::fault::{FuseError, Result};
+use crate::lock_table::Owner;
 use crate::nodes::{Link, Node};
 use crate::opener::{Opener, Stance};
 use crate::read_ahead::ReadAhead;
@@ -17,17 +18,30 @@ use crate::state::Base;
 pub struct OpenFile {
     pub opener: Opener,
     pub node: Arc<Node>,
-    opened_as: Option<Link>,
+    pub opened_as: Option<Link>,
     /// With the base that it reads.
     pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
-    /// The fence of the thread that last appended, with that thread and the fences' count of changes.
+    /// The fence of the thread that last wrote, with that thread and the fences' count of changes.
     pub fence: Mutex<((u32, u64), Option<LockHolder>)>,
+    pub conversion: Mutex<Option<Conversion>>,
     /// The node's count of them when this was opened, until it has been asked about.
     resizings: Mutex<Option<u64>>,
     /// Whether a `close` has failed to commit its writes.
     has_failed_to_close: AtomicBool,
+    /// Whether its last write looked like the header of the frame that ends a transaction in [SQLite's log](crate::wal).
+    pub has_begun_last_frame: AtomicBool,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
     lock_owners: Mutex<Vec<LockOwner>>,
+}
+
+/// A [conversion](crate::conversions) of a lock, which has reloaded the file.
+#[derive(Clone)]
+pub struct Conversion {
+    pub owner: Owner,
+    /// The tick of its owner's first lock.
+    pub taken_at: u64,
+    pub before: Arc<Base>,
+    pub after: Arc<Base>,
 }
 
 impl Deref for OpenFile {
@@ -48,8 +62,10 @@ impl OpenFile {
             opened_as,
             read_ahead,
             fence,
+            conversion: Mutex::default(),
             resizings: Some(resizings).into(),
             has_failed_to_close,
+            has_begun_last_frame: AtomicBool::new(false),
             lock_owners,
         })
     }
@@ -64,9 +80,13 @@ impl OpenFile {
         self.opened_as.as_ref().is_some_and(|own| own.is(link))
     }
 
-    pub fn check_not_overtaken(&self) -> Result<()> {
-        let is_overtaken = |it: &Opener| it.handle == self.handle && it.stance == Stance::Overtaken;
-        if self.node.state.lock().files.iter().any(is_overtaken) { Err(FuseError::STALE) } else { Ok(()) }
+    /// For what ails this file alone, and not its node.
+    pub fn check_may_write(&self) -> Result<()> {
+        match self.node.state.lock().files.iter().find(|it| it.handle == self.handle) {
+            Some(Opener { loss: Some(fault), .. }) => Err(*fault),
+            Some(Opener { stance: Stance::Overtaken, .. }) => Err(FuseError::STALE),
+            _ => Ok(()),
+        }
     }
 
     pub fn has_failed_to_close(&self) -> bool {

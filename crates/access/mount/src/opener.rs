@@ -3,6 +3,7 @@
 use fuser::FileHandle;
 use pactfs_types::open_files::{Guard, OpenAccess};
 
+use crate::fault::FuseError;
 use crate::tenants::Grip;
 
 #[derive(Clone, Copy)]
@@ -44,6 +45,10 @@ pub struct Opener {
     /// Those that are known to have inherited it.
     pub heirs: Vec<u32>,
     pub stance: Stance,
+    /// Why its appends have been lost, though those of its node's other writers have not.
+    pub loss: Option<FuseError>,
+    /// Whether its `open` did not wait for the lease, since another client held a lock.
+    pub has_met_a_lock: bool,
     /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
     pub is_alerted: bool,
 }

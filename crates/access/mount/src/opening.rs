@@ -46,6 +46,9 @@ impl Tree {
         let shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
         let file = self.open_and_secure(tenant, node, opening, retry).await?;
         drop(shifting);
+        if file.may_store() {
+            self.drop_unleased_pages(node).await;
+        }
         if let Err(fault) = self.catch_up_at_open(&file).await {
             return self.abandon(&file, fault).await;
         }
@@ -120,6 +123,9 @@ impl Tree {
             let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
+            if let Some(base) = state.base.as_ref().filter(|_| !access.write && !self.is_transaction) {
+                self.local_copies.begin_if_small(base);
+            }
             drop(state);
             self.register(&file);
             return Ok(file);
@@ -195,7 +201,7 @@ impl Tree {
 
     pub fn base_from(&self, files: Files, grip: &Grip, stat: Stat) -> Base {
         let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
-        Base { tenant: grip.tenant.clone(), files, path, stat }
+        Base { tenant: grip.tenant.clone(), files, path, stat, local_copy: Arc::default() }
     }
 
     /// The file's newest version.
@@ -280,6 +286,8 @@ impl Tree {
             process,
             heirs: Vec::new(),
             stance: Stance::Holding,
+            loss: None,
+            has_met_a_lock: false,
             is_alerted: false,
         }
     }
@@ -346,6 +354,9 @@ impl Tree {
     pub async fn release(self: &Arc<Self>, file: &OpenFile) {
         let node = &file.node;
         if file.access.write {
+            if file.has_failed_to_close() && node.state.lock().has_writers() {
+                self.withdraw_closed(file);
+            }
             let is_given_up = {
                 let state = node.state.lock();
                 let is_told = state.is_told || file.has_failed_to_close();

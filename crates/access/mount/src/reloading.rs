@@ -6,7 +6,7 @@
 //! A lock on some of the file's bytes guards those.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
@@ -17,12 +17,15 @@ use crate::following::new_bytes;
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::opener::Stance;
+use crate::opener::{Opener, Stance};
+use crate::processes::lineage;
 use crate::read_ahead::ReadSource;
 use crate::state::Base;
+use crate::stats::{last_stat, stat_op};
 use crate::tree::{Tree, describe};
 
 const RELOADS_MAX: usize = 32;
+const ASKED_AT_ONCE_MAX: usize = 256;
 /// A longer range is taken to have changed.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// SQLite locks these bytes for the whole database, however long that is.
@@ -128,6 +131,41 @@ impl Tree {
             return Err(FuseError::STALE);
         }
         Ok(None)
+    }
+
+    /// A lock may guard other files than its own. Those that its process reads get what has been appended to them, which changes no
+    /// byte that they have. One that can be written in place is left alone, since its writes will be refused if it is outdated.
+    pub async fn follow_other_files(self: &Arc<Self>, locked: &OpenFile, process: u32) -> Result<()> {
+        let (tenant, users) = (&locked.grip.tenant, LazyLock::new(|| lineage(process)));
+        let is_users = |it: &&Opener| {
+            let is_related = |opener| Some(opener) == locked.process || users.contains(&opener);
+            it.access.read && it.grip.tenant.number == tenant.number && it.process.is_some_and(is_related)
+        };
+        let others = self.active_nodes().into_iter().filter(|it| it.inode != locked.node.inode && !self.is_transaction);
+        let handles = Vec::from_iter(others.filter_map(|node| {
+            let state = node.state.lock();
+            let is_live = state.stat.links > 0 && state.loss.is_none();
+            let may_follow = is_live && !state.files.iter().any(Opener::writes_in_place);
+            Some(state.files.iter().filter(|_| may_follow).find(is_users)?.handle)
+        }));
+        for files in Vec::from_iter(handles.into_iter().flat_map(|it| self.file(it))).chunks(ASKED_AT_ONCE_MAX) {
+            let (asked_at, steps) = (self.tick(), files.iter().map(|it| vec![stat_op(&it.grip.path)]).collect());
+            for (file, answers) in files.iter().zip(tenant.files.run_steps(steps).await?) {
+                let Ok(Ok(stat)) = answers.map(last_stat) else { continue };
+                if let Some(following) = self.learn_and_follow(&file.node, &stat, asked_at) {
+                    _ = following.await;
+                }
+                let is_ledger = {
+                    let state = file.node.state.lock();
+                    !state.is_version_of(&stat) && state.may_have_stores() && state.is_continued_by(&stat)
+                };
+                if is_ledger {
+                    let _shifting = file.node.shifting.lock().await;
+                    self.reload(file, false).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A new reader must find no page of a version that is being left, and is covered by its process's `fcntl` locks.

@@ -18,6 +18,7 @@ use tokio::sync::RwLock;
 
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
+use crate::local_copies::{Copied, LocalCopy};
 use crate::opener::Opener;
 use crate::read_ahead::ReadSource;
 use crate::spill::Spill;
@@ -35,6 +36,20 @@ pub struct Base {
     pub files: Files,
     pub path: FsPath,
     pub stat: Stat,
+    pub local_copy: Arc<LocalCopy>,
+}
+
+impl Base {
+    /// Whether the file of that stat still has all its bytes.
+    pub fn lives_on_in(&self, newest: &Stat) -> bool {
+        newest.file_version() == self.stat.file_version() || newest.continues(&self.stat)
+    }
+}
+
+impl Copied for Base {
+    fn local_copy(&self) -> &LocalCopy {
+        &self.local_copy
+    }
 }
 
 impl ReadSource for Base {
@@ -100,8 +115,12 @@ pub struct State {
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
-    /// Whether it has let the lease go while it could be mapped for writing without a lock.
+    /// Whether it has gone without the lease while it could be mapped for writing without a lock.
     pub has_given_way: bool,
+    /// Whether the kernel has yet to ask for any of its bytes.
+    pub is_unread: bool,
+    /// Whether it has been read or written since `mappings` last had its pages dropped.
+    pub has_new_pages: bool,
     /// While the door moves it on: the size that it is to have.
     pub shifting_to: Option<u64>,
     /// Whether that move has given it a size short of that.
@@ -136,6 +155,8 @@ pub struct State {
     pub setback: Option<(Instant, FuseError)>,
     /// Why its layers will never commit. They stay for its readers.
     pub loss: Option<FuseError>,
+    /// The open files whose appends are to be taken out of its layers.
+    pub withdrawn: Vec<FileHandle>,
     /// The tick of a truncation that the kernel may have yet to apply.
     pub cut_at: Option<u64>,
     /// Whether its pages may hold the bytes of a write that was refused.
@@ -167,6 +188,8 @@ impl State {
             is_log: false,
             is_secured: false,
             has_given_way: false,
+            is_unread: true,
+            has_new_pages: false,
             shifting_to: None,
             is_half_grown: false,
             resizings: 0,
@@ -184,6 +207,7 @@ impl State {
             doubt: None,
             setback: None,
             loss: None,
+            withdrawn: Vec::new(),
             cut_at: None,
             has_refused_bytes: false,
             is_told: false,
@@ -234,7 +258,7 @@ impl State {
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
         (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
-        self.is_broken_off = false;
+        (self.is_broken_off, self.is_unread, self.has_new_pages) = (false, false, true);
         self.lineage.clear();
     }
 
@@ -277,6 +301,7 @@ impl State {
 
     pub fn note_written(&mut self, size: u64, time_ns: i64, appends: bool) {
         (self.stat.size, self.stat.mtime_ns, self.stat.ctime_ns, self.is_told) = (size, time_ns, time_ns, false);
+        self.has_new_pages = true;
         if !appends {
             self.busy_until = Instant::now() + WRITER_IDLE_TIME;
         }

@@ -52,6 +52,8 @@ pub struct AllUsers {
     accounts: Mutex<FxHashMap<u32, Arc<KnownAccount>>>,
     /// By tenant: when we last asked whether it has been revoked.
     confirmed: Mutex<FxHashMap<usize, Instant>>,
+    /// When a write last waited in vain for the answer.
+    unanswered_at: Mutex<Option<Instant>>,
     /// The names whose refusal has been logged.
     refused: Mutex<FxHashSet<String>>,
 }
@@ -63,8 +65,16 @@ impl Tenants {
             Scope::Everyday(client) => one(client.files(), Some(client)),
             Scope::Transaction(files) => one(files, None),
             Scope::AllUsers(client) => {
-                let (admitted, admitting, accounts, confirmed, refused) = Default::default();
-                Self::All(Box::new(AllUsers { client, admitted, admitting, accounts, confirmed, refused }))
+                let (admitted, admitting, accounts, confirmed, unanswered_at, refused) = Default::default();
+                Self::All(Box::new(AllUsers {
+                    client,
+                    admitted,
+                    admitting,
+                    accounts,
+                    confirmed,
+                    unanswered_at,
+                    refused,
+                }))
             }
         }
     }
@@ -87,6 +97,19 @@ impl Tenants {
             users.confirmed.lock().insert(tenant.number, Instant::now());
         }
         Ok(())
+    }
+
+    /// The same for a write, which an outage must not hold up, and which the cluster will check anyway.
+    pub async fn refuse_if_revoked(&self, tenant: &Tenant) -> Result<()> {
+        let Self::All(users) = self else { return Ok(()) };
+        if users.unanswered_at.lock().is_some_and(|at| at.elapsed() < users.client.timeout()) {
+            return Ok(());
+        }
+        let checked = tokio::time::timeout(ACCOUNT_TIME, self.check_not_revoked(tenant)).await;
+        if checked.is_err() {
+            *users.unanswered_at.lock() = Some(Instant::now());
+        }
+        checked.unwrap_or(Ok(()))
     }
 
     /// Ends the sessions that it has opened itself.

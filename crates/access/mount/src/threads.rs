@@ -3,6 +3,9 @@
 //! The kernel looks a file up in one request and opens it in another, and others may change it in between. Told that it is
 //! stale, the kernel starts again, but only once. So on that second try a lookup takes a snapshot, in which the open cannot
 //! fail. Doing so for every lookup would cost a transaction for each.
+//!
+//! A folder can be moved or removed between two lookups too. So a second try also reserves each folder, and goes on from the one that
+//! it has just found, as a disk does. The kernel is not let keep such a folder's name, so a later call looks it up again.
 
 use std::time::{Duration, Instant};
 
@@ -12,15 +15,22 @@ use pactfs_types::FsPath;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::listing_cache::Asked;
+
 /// The next request never comes if the name has gone altogether, or the thread has.
 const NOTE_TIME_MAX: Duration = Duration::from_secs(30);
 
+/// A path can end at a folder with no request to say so. This is well within the time for which its name is not kept.
+const STEP_TIME_MAX: Duration = Duration::from_secs(3);
+
 /// The snapshot at which a node was looked up.
+#[derive(Clone)]
 pub struct Reservation {
     pub node: INodeNo,
     pub tenant: usize,
     pub files: Files,
     pub path: FsPath,
+    pub asked: Asked,
 }
 
 /// What a thread's lookups must do.
@@ -34,7 +44,8 @@ pub enum Try {
 }
 
 enum Note {
-    Retrying(Try, Option<Reservation>),
+    /// With what its last lookup found, after the folder in which it found that. The kernel may ask for a name twice.
+    Retrying(Try, Vec<Reservation>),
     /// A second try has found this name missing. The kernel may ask for it once more, and any other is for a later call.
     Missed(Try, String),
     /// The truncation of `O_TRUNC` comes next, and names no handle.
@@ -47,7 +58,7 @@ pub struct Threads(Mutex<FxHashMap<u32, (Note, Instant)>>);
 
 impl Threads {
     pub fn note_stale(&self, thread: u32, next: Try) {
-        self.0.lock().insert(thread, (Note::Retrying(next, None), Instant::now()));
+        self.0.lock().insert(thread, (Note::Retrying(next, Vec::new()), Instant::now()));
     }
 
     pub fn note_opened(&self, thread: u32, handle: FileHandle) {
@@ -68,7 +79,7 @@ impl Threads {
             match *note {
                 Note::Retrying(next, _) => return next,
                 Note::Missed(next, ref missed) if missed == name => {
-                    *note = Note::Retrying(next, None);
+                    *note = Note::Retrying(next, Vec::new());
                     return next;
                 }
                 Note::Missed(..) | Note::Opened(_) => {}
@@ -78,15 +89,28 @@ impl Threads {
         Try::First
     }
 
-    pub fn reserve(&self, thread: u32, reservation: Reservation) {
+    pub fn reserve(&self, thread: u32, folder: INodeNo, reservation: Reservation) {
         if let Some((Note::Retrying(_, reserved), _)) = self.0.lock().get_mut(&thread) {
-            *reserved = Some(reservation);
+            reserved.retain(|it| it.node == folder);
+            reserved.push(reservation);
         }
+    }
+
+    /// Where a second try has just found this node.
+    pub fn just_found(&self, thread: u32, tenant: usize, node: INodeNo) -> Option<Reservation> {
+        let notes = self.0.lock();
+        let (Note::Retrying(_, reserved), _) = notes.get(&thread).filter(|_| thread != 0)? else { return None };
+        let is_meant = |it: &&Reservation| (it.tenant, it.node) == (tenant, node);
+        reserved.iter().find(is_meant).filter(|it| it.asked.time.elapsed() < STEP_TIME_MAX).cloned()
     }
 
     /// For a request that comes at the end of a path. Gives what was reserved, if the thread was on its second try.
     pub fn end_path(&self, thread: u32) -> Option<Option<Reservation>> {
-        if let (Note::Retrying(_, reservation), _) = self.0.lock().remove(&thread)? { Some(reservation) } else { None }
+        if let (Note::Retrying(_, mut reserved), _) = self.0.lock().remove(&thread)? {
+            Some(reserved.pop())
+        } else {
+            None
+        }
     }
 
     /// What the thread has opened for writing, if it has looked nothing up since.

@@ -3,20 +3,27 @@
 //! Its connections share an index by mapping the file `NAME-shm`, and read that, the log and the database without locking them.
 //! So they must share the pages of all three. Each holds a lock on one byte of the index for as long as it is connected. The
 //! first of a mount gets that lock only if no other mount has it, and it brings the log and the database up to date too.
+//!
+//! SQLite ignores the result of its unlocks in this mode, and may be set to sync nothing. It expects a full disk to fail a `write`.
+//! So a commit frame is written through, and the log is not emptied, begun again or removed until the database has committed.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::Errno;
 
 use crate::fault::{FuseError, Result};
 use crate::nodes::{Link, Node};
+use crate::open_file::OpenFile;
 use crate::reloading::Obstacle;
 use crate::tree::Tree;
 
 /// SQLite calls it the dead man's switch.
 pub const CONNECTED_BYTE: u64 = 128;
 const FIRST_LOCK_BYTE: u64 = 120;
+/// A frame is written as its header and then its page. The second word of a header is zero unless the frame ends a transaction.
+const FRAME_HEADER_BYTES: usize = 24;
 
 /// The database whose index this node is, if SQLite would lock that range of it.
 pub fn database_of(node: &Node, range: &Range<u64>) -> Option<Link> {
@@ -26,6 +33,37 @@ pub fn database_of(node: &Node, range: &Range<u64>) -> Option<Link> {
 }
 
 impl Tree {
+    /// The nodes that are open for writing of the locked database whose log has this name.
+    fn database_of_log(&self, log: &Link) -> Vec<Arc<Node>> {
+        let Some(name) = log.name.strip_suffix("-wal").filter(|_| !self.is_transaction) else { return Vec::new() };
+        let link = Link { folder: log.folder.clone(), name: name.to_owned() };
+        let mut files = Vec::from_iter(self.open_files.lock().values().filter(|it| it.was_opened_as(&link)).cloned());
+        files.retain(|it| it.may_store() && it.node.state.lock().stat.links > 0 && !it.lock_owners().is_empty());
+        files.iter().map(|it| it.node.clone()).collect()
+    }
+
+    /// Call this before a file loses its first bytes or its name.
+    pub async fn commit_checkpoint(self: &Arc<Self>, log: &Link) -> Result<()> {
+        for database in self.database_of_log(log) {
+            database.state.lock().seal();
+            self.commit(&database).await?;
+        }
+        Ok(())
+    }
+
+    /// Call this after each write has been taken.
+    pub async fn commit_if_last_frame(self: &Arc<Self>, file: &OpenFile, data: &[u8]) -> Result<()> {
+        let is_header = data.len() == FRAME_HEADER_BYTES && data[4..8] != [0; 4];
+        let is_page = file.has_begun_last_frame.swap(is_header, Ordering::Relaxed);
+        // A header can be written again after its page, with a new checksum.
+        if (is_header || is_page) && file.opened_as.as_ref().is_some_and(|it| !self.database_of_log(it).is_empty()) {
+            file.node.state.lock().seal();
+            // The kernel will keep the old size if this fails, so the node is of no more use.
+            self.commit(&file.node).await.inspect_err(|&fault| self.lose(&file.node, fault))?;
+        }
+        Ok(())
+    }
+
     /// For a lock on the `index`, by which the process `connects` or else begins a transaction. It may have opened the other
     /// files while another mount was writing them.
     pub async fn admit_to_database(

@@ -50,12 +50,22 @@ pub enum Edit {
     Punch(Range<u64>),
 }
 
+/// Who makes an edit, and the session of the lock under which they work.
+#[derive(Clone, Copy)]
+struct Author<'a> {
+    file: &'a Opener,
+    fence: Option<&'a LockHolder>,
+}
+
 impl Tree {
     /// Edits are taken in the order in which these futures are first polled.
     pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
-        let is_write = matches!(edit, Edit::Write { .. });
-        let edited = self.edit_in_order(file, edit).await;
-        if edited.is_err() && is_write {
+        let written = if let Edit::Write { data, .. } = &edit { Some(data.clone()) } else { None };
+        let mut edited = self.edit_in_order(file, edit).await;
+        if let (Ok(()), Some(data)) = (edited, &written) {
+            edited = self.commit_if_last_frame(file, data).await;
+        }
+        if edited.is_err() && written.is_some() {
             self.purge(&file.node).await;
         }
         edited
@@ -89,25 +99,38 @@ impl Tree {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
             _ = self.wait_for_room(node).await;
             let allowed = self.check_other_storers(file).await;
-            return allowed.and_then(|()| self.take(file, edit, None)).inspect_err(|&fault| self.lose(node, fault));
+            let fence = self.fence_of_opener(file).await;
+            return allowed.and_then(|()| self.take(file, edit, fence)).inspect_err(|&fault| self.lose(node, fault));
         }
-        file.check_not_overtaken()?;
+        file.check_may_write()?;
+        file.check_undoes_nothing(edit.overwritten()).await?;
+        if let Some(name) = file.opened_as.as_ref().filter(|_| edit.overwritten().contains(&0)) {
+            self.commit_checkpoint(name).await?;
+        }
+        // Its commit would be refused, and that could cost the others their writes.
+        let is_anothers = |it: &Opener| it.access.write && it.grip.tenant.number != file.grip.tenant.number;
+        if node.state.lock().files.iter().any(is_anothers) {
+            self.tenants.refuse_if_revoked(&file.grip.tenant).await?;
+        }
         let fence = match &edit {
             Edit::Write { offset, data, appends: true, thread } => {
                 self.admit_append(node, *thread, *offset..offset + data.len() as u64).await?;
                 self.fence_of_writer(file, *thread).await
             }
-            // Its commit names the version that it replaces, so it needs the lock only to begin.
-            Edit::Write { thread, .. } if node.state.lock().open.is_none() => {
-                if let Some(fence) = self.fence_of_writer(file, *thread).await
+            Edit::Write { thread, .. } => {
+                let fence = self.fence_of_writer(file, *thread).await;
+                if let Some(fence) = fence.as_ref().filter(|_| node.state.lock().open.is_none())
                     && fence.has_expired().await
                 {
                     tracing::warn!("{} may not be written by a program that has lost its lock", describe(node));
                     return Err(FuseError::IO);
                 }
-                self.wait_for_room(node).await.map(|()| None)?
+                self.wait_for_room(node).await.map(|()| fence)?
             }
-            _ => self.wait_for_room(node).await.map(|()| None)?,
+            _ => {
+                self.wait_for_room(node).await?;
+                self.fence_of_opener(file).await
+            }
         };
         let thread = if let Edit::Write { thread, .. } = edit { Some(thread) } else { None };
         let _succession = self.succeed_other_versions(node, thread).await?;
@@ -223,6 +246,7 @@ impl Tree {
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
+        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log) };
         match edit {
             Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {
                 return Err(FuseError(Errno::EFBIG));
@@ -230,23 +254,20 @@ impl Tree {
             Edit::Write { offset, data, thread, .. } => {
                 // It has the file's lock, which a truncation keeps until it has been applied.
                 (state.last_writer, state.cut_at) = (thread, None);
-                self.write(file, state, offset, data, appends);
-                if let Some(layer) = state.open.as_mut().filter(|layer| layer.fence.is_none() && !state.is_log) {
-                    layer.fence = fence;
-                }
+                self.write(by, state, offset, data, appends);
             }
             Edit::WriteBack { offset, mut data } => {
                 data.truncate(usize::try_from(state.stat.size.saturating_sub(offset)).unwrap_or(usize::MAX));
-                self.write(file, state, offset, data, false);
+                self.write(by, state, offset, data, false);
             }
             Edit::Truncate(size) => {
                 state.cut_at = (size < state.stat.size).then(|| self.tick());
-                self.change_layer(file, state, false, |layer| layer.truncate(size));
+                self.change_layer(by, state, false, |layer| layer.truncate(size));
             }
-            Edit::Extend(size) => self.change_layer(file, state, false, |layer| layer.extend(size)),
+            Edit::Extend(size) => self.change_layer(by, state, false, |layer| layer.extend(size)),
             // A layer must make a new version, since its node will take itself for that.
             Edit::Punch(range) if range.start >= state.stat.size => {}
-            Edit::Punch(range) => self.change_layer(file, state, false, |layer| layer.punch(range)),
+            Edit::Punch(range) => self.change_layer(by, state, false, |layer| layer.punch(range)),
         }
         let is_due = state.sealed.len() > sealed || state.open.as_ref().is_some_and(Layer::is_full);
         drop(guard);
@@ -256,9 +277,9 @@ impl Tree {
         Ok(())
     }
 
-    fn write(&self, file: &OpenFile, state: &mut State, mut offset: u64, mut data: Bytes, appends: bool) {
+    fn write(&self, by: Author<'_>, state: &mut State, mut offset: u64, mut data: Bytes, appends: bool) {
         while !data.is_empty() {
-            self.change_layer(file, state, appends, |layer| {
+            self.change_layer(by, state, appends, |layer| {
                 let room = if appends { usize::MAX } else { LAYER_BYTES_MAX.saturating_sub(layer.written_bytes) };
                 let part = data.split_to(data.len().min(room.max(1)));
                 let end = offset + part.len() as u64;
@@ -267,14 +288,21 @@ impl Tree {
         }
     }
 
-    fn change_layer(&self, file: &OpenFile, state: &mut State, appends: bool, change: impl FnOnce(&mut Layer)) {
+    fn change_layer(&self, by: Author<'_>, state: &mut State, appends: bool, change: impl FnOnce(&mut Layer)) {
         // Each user's writes commit with that user's rights.
-        if state.open.as_ref().is_some_and(|layer| layer.author.tenant.number != file.grip.tenant.number) {
+        if state.open.as_ref().is_some_and(|layer| layer.author.tenant.number != by.file.grip.tenant.number) {
             state.seal();
         }
         let (size, time_ns) = (state.stat.size, now_ns());
-        let layer = state.open.get_or_insert_with(|| Layer::new(self.tick(), file.grip.clone(), size, &self.buffers));
+        let layer =
+            state.open.get_or_insert_with(|| Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers));
+        if layer.fence.is_none() {
+            layer.fence = by.fence.cloned();
+        }
         change(layer);
+        if appends {
+            layer.note_append(by.file.handle, size..layer.size);
+        }
         layer.only_appends &= appends;
         (layer.ends_in_append, layer.has_chosen_time) = (appends, false);
         layer.times = AttributeChange { atime_ns: layer.times.atime_ns, ..AttributeChange::written_at(time_ns) };
@@ -410,6 +438,15 @@ impl Tree {
 }
 
 impl Edit {
+    fn overwritten(&self) -> Range<u64> {
+        match self {
+            Self::Write { appends: true, .. } | Self::Extend(_) => 0..0,
+            Self::Write { offset, data, .. } | Self::WriteBack { offset, data } => *offset..offset + data.len() as u64,
+            Self::Truncate(size) => *size..u64::MAX,
+            Self::Punch(range) => range.clone(),
+        }
+    }
+
     fn appends_to(&self, state: &State) -> bool {
         matches!(self, Self::Write { offset, appends: true, .. } if *offset == state.stat.size)
     }

@@ -110,6 +110,30 @@ fn a_revoked_user_gains_nothing_by_anothers_descriptor() {
 }
 
 #[test]
+fn a_revoked_users_append_costs_no_other_appender_anything() {
+    check(
+        r#"
+        as daemon 'printf 0 > f; chmod 660 f'; mkfifo revoke revoked
+        { : < revoke; pactfs user revoke daemon; : > revoked; } &
+        python "if True:
+            def opened(name):
+                os.seteuid(pwd.getpwnam(name).pw_uid); file = os.open('mount/f', os.O_WRONLY | os.O_APPEND); os.seteuid(0); return file
+            def is_refused(call, *arguments):
+                try: call(*arguments)
+                except PermissionError: return True
+            other, revoked = opened('bin'), opened('daemon')
+            os.write(revoked, b'X')
+            open('revoke', 'w').close(), open('revoked').close()
+            os.write(other, b'1'), os.fsync(other)
+            assert is_refused(os.write, revoked, b'Y') or is_refused(os.fsync, revoked)
+            os.write(other, b'2'), os.close(other)
+        "
+        # The first may have committed in time.
+        pactfs cat /f | grep -xE '0X?12'"#,
+    );
+}
+
+#[test]
 fn writes_that_a_quota_has_refused_fail_an_unlock_and_a_rename_but_not_a_readers_lock() {
     check(
         r#"

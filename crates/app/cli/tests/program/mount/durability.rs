@@ -199,17 +199,25 @@ fn writes_whose_close_has_failed_never_commit_later() {
     assert_eq!(cluster.sh("pactfs cat /f; cat mount/f"), "oldold");
 }
 
+/// And what was written under a lock, to any file, since that has passed on.
 #[test]
 fn a_mount_that_was_paused_past_its_session_loses_only_what_another_has_written_meanwhile() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let mounted = [Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--timeout", "300s"])];
-    ["/kept", "/lost", "/locked", "/unread"].into_iter().for_each(|file| cluster.put(file, b"old"));
+    ["/kept", "/lost", "/locked", "/unread", "/written", "/stored", "/cut"]
+        .into_iter()
+        .for_each(|file| cluster.put(file, b"old"));
     let program = r#"
         import signal
         files = [os.open(f"here/{name}", os.O_WRONLY) for name in ("kept", "lost", "locked")]
+        files += [os.open(f"here/{name}", os.O_RDWR) for name in ("written", "stored", "cut")]
         unread = os.open("here/unread", os.O_RDONLY)
+        pages = mmap.mmap(files[4], 3)
+        [os.write(file, b"new") for file in files[:2]]
         fcntl.flock(files[2], fcntl.LOCK_EX)
-        [os.write(file, b"new") for file in files]
+        [os.write(file, b"new") for file in files[2:4]]
+        pages[:] = b"new"
+        os.ftruncate(files[5], 1)
         os.kill(int(sys.argv[1]), signal.SIGSTOP)
         try:
             with open("there/locked") as locked, open("there/lost", "w") as lost:
@@ -219,8 +227,8 @@ fn a_mount_that_was_paused_past_its_session_loses_only_what_another_has_written_
             os.kill(int(sys.argv[1]), signal.SIGCONT)
         print(*[attempt(os.fsync, file) for file in files], os.read(unread, 9))"#;
     let said = cluster.sh(&format!("{} {}", python(&cluster, program), mounted[0].process.id()));
-    assert_eq!(said, "None ESTALE EIO b'old'\n");
-    assert_eq!(cluster.sh("pactfs cat /kept /lost /locked"), "newtheirsold");
+    assert_eq!(said, "None ESTALE EIO EIO EIO EIO b'old'\n");
+    assert_eq!(cluster.sh("pactfs cat /kept /lost /locked /written /stored /cut"), "newtheirsoldoldoldold");
 }
 
 /// Together they are four times what the mount may hold.

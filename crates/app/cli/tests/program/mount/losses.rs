@@ -153,3 +153,22 @@ fn a_mapping_of_a_read_only_descriptor_keeps_no_lease() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "1 b'0'\n");
 }
+
+#[test]
+fn appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not() {
+    let program = r#"
+        script = "import os; log = os.open('here/f', os.O_WRONLY | os.O_APPEND)\nwhile True: print(flush=True); os.write(log, it := input().encode()); it or exit(os.close(log))"
+        other = subprocess.Popen([sys.executable, "-c", script], stdin=-1, stdout=-1, bufsize=0)
+        ask = lambda text: (other.stdin.write(text + b"\n"), other.stdout.readline())
+        other.stdout.readline()
+        sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
+        file = os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        ask(b"a"), os.write(file, b"X"), ask(b"b"), os.write(file, b"Y")
+        print(attempt(os.close, file))
+        ask(b"c")
+        sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; echo | pactfs put - /back")
+        ask(b"")
+        print(other.wait(), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
+    assert_eq!(said, "EIO\n0 0abc\n");
+}

@@ -10,6 +10,7 @@ mod everyday;
 mod faults;
 mod growth;
 mod late_answers;
+mod late_mappings;
 mod locks;
 mod losses;
 mod lost_answers;

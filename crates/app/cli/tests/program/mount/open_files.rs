@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use super::everyday::check_during;
-use super::{Mounted, cluster, python};
+use super::{Mounted, cluster, python, said_on_two_mounts};
 use crate::support::peak_memory_mib;
 
 fn read_all(file: &File) -> Vec<u8> {
@@ -20,19 +20,61 @@ fn a_path_that_exists_in_every_commit_is_always_found() {
     let mounted = Mounted::new(&cluster, "mount");
     cluster.sh("for top in live new; do printf $top | pactfs put - /$top/deep/f; done");
     let swap = "pactfs mv /live /old && pactfs mv /new /live && pactfs mv /old /new";
-    let check = || {
+    let swap_often = || _ = cluster.sh(&format!("for n in $(seq 40); do pactfs run -- sh -c '{swap}'; done"));
+    check_during(swap_often, || {
         assert!(matches!(&*fs::read_to_string(mounted.path("live/deep/f")).unwrap(), "live" | "new"));
         assert!(matches!(fs::metadata(mounted.path("new/deep/f")).unwrap().len(), 3 | 4));
-    };
-    let turn = std::sync::RwLock::new(());
-    let swap_often = || {
-        for _ in 0..40 {
-            cluster.sh(&format!("pactfs run -- sh -c '{swap}'"));
-            // A call that meets two swaps may be stale. So each has ended, and the kernel's names are new, before the next.
-            turn.write().map(|_alone| check()).unwrap();
-        }
-    };
-    check_during(swap_often, || turn.read().map(|_shared| check()).unwrap());
+    });
+}
+
+#[test]
+fn so_is_a_deep_one_whose_folders_are_swapped_or_replaced_back_to_back() {
+    let program = r#"
+        import concurrent.futures, json
+        sh("for top in live new; do pactfs put - /$top/a/b/c/d/e/f < /dev/null; done")
+        move = lambda old, new: {"op": "rename", "from": old, "to": new}
+        def change(*ops):
+            lines = [json.dumps({**op, "txn": "t"}) for op in ({"op": "begin"}, *ops, {"op": "commit"})]
+            return subprocess.run(["pactfs", "batch"], input="\n".join(lines).encode(), capture_output=True).returncode == 0
+        swap = lambda: change(move("/live", "/old"), move("/new", "/live"), move("/old", "/new"))
+        replace = lambda: sh("pactfs run -- sh -ec 'pactfs rm -r /live; pactfs cp -r /new /live'") is not None
+        calls = [(os.stat, "e"), (os.stat, "e/f"), *[(lambda it: os.close(os.open(it, os.O_RDONLY)), end) for end in ("e", "e/f")]]
+        for work, threads in (swap, 4), (replace, 1):
+            with concurrent.futures.ThreadPoolExecutor(threads) as pool:
+                changes = [pool.submit(work) for _ in range(40 * threads)]
+                while not changes[-1].done():
+                    [call(f"here/live/a/b/c/d/{end}") for call, end in calls]
+            print(any(it.result() for it in changes))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True\nTrue\n");
+}
+
+/// The lock shows when the session has ended.
+#[test]
+fn open_files_that_are_removed_or_replaced_outlast_a_pause_of_their_mount() {
+    let program = r#"
+        import glob
+        sizes = {"scratch": 5_000_001, "replaced": 5_000_002, "rewritten": 5_000_003, "small": 1_000_004}
+        data = {name: os.urandom(size) for name, size in sizes.items()}
+        [open(f"there/{name}", "wb").write(data[name]) for name in data]
+        files = {name: os.open(f"here/{name}", os.O_RDWR if name == "scratch" else os.O_RDONLY) for name in data}
+        sh("rm here/scratch; echo new > there/new; mv there/new there/replaced; echo new > there/rewritten")
+        fcntl.flock(held := open("here/f"), fcntl.LOCK_SH)
+        def copied():
+            own = [it for it in glob.glob(f"/proc/{HERE}/fd/*") if attempt(os.readlink, it).endswith("(deleted)")]
+            return {attempt(os.path.getsize, it) for it in own}
+        deadline = time.monotonic() + 30
+        while not copied() >= set(sizes.values()) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        os.kill(HERE, signal.SIGSTOP)
+        try:
+            os.unlink("there/small")
+            fcntl.flock(open("there/f"), fcntl.LOCK_EX)
+        finally:
+            os.kill(HERE, signal.SIGCONT)
+        print(*[attempt(os.pread, files[name], sizes[name], 0) == data[name] for name in data])"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True True True True\n");
 }
 
 #[test]

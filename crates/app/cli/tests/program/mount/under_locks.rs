@@ -247,3 +247,65 @@ fn only_sqlites_own_locks_are_spared_another_files_loss() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "(1,) (2,) None\nEDQUOT\n");
 }
+
+#[test]
+fn an_unlock_fails_if_another_client_has_replaced_a_file_that_was_written_under_it() {
+    let program = r#"
+        fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
+        ledger = os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        sh("printf 5 > there/new; mv there/new there/f")
+        os.write(ledger, b"1")
+        print(attempt(fcntl.flock, lock, fcntl.LOCK_UN), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "ESTALE 5\n");
+}
+
+#[test]
+fn a_converted_lock_lets_nothing_be_undone_that_was_written_beneath_it() {
+    let program = r#"
+        open("here/f", "w").write("...0")
+        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
+        sh("printf 5 | pactfs write --offset 3 /f")
+        fcntl.lockf(file, fcntl.LOCK_EX, 1)
+        print(attempt(os.pwrite, file, b"1", 3), attempt(os.ftruncate, file, 2), attempt(os.pwrite, file, b"ab", 0))
+        fcntl.lockf(file, fcntl.LOCK_UN, 1), fcntl.lockf(file, fcntl.LOCK_EX, 1)
+        print(os.pread(file, 4, 0), attempt(os.pwrite, file, b"6", 3))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "ESTALE ESTALE 2\nb'ab.5' 1\n");
+}
+
+#[test]
+fn a_lock_files_holder_reads_what_the_last_has_appended_to_a_ledger() {
+    let program = r#"
+        for name, modes in ("one", ["a+b"]), ("two", ["ab", "rb"]):
+            open(f"here/{name}", "w").write("0")
+            sides = [(open(f"{top}/f"), [open(f"{top}/{name}", mode, 0) for mode in modes]) for top in ("here", "there")]
+            for lock, ledger in sides * 4:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                ledger[0].write(b"%d" % (int(os.pread(ledger[-1].fileno(), 99, 0)[-1:]) + 1))
+                fcntl.flock(lock, fcntl.LOCK_UN)
+            print(sh(f"pactfs cat /{name}"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "012345678\n".repeat(2));
+}
+
+/// In the last two cases it is a checkpoint that meets the quota: at the close, or before the log begins again.
+#[test]
+fn a_wal_database_keeps_the_rows_that_it_has_confirmed_though_a_quota_refuses_its_writes() {
+    let program = r#"
+        import sqlite3
+        for case, (sync, rows, pages) in enumerate([("normal", 20, 1000), ("off", 20, 1000), ("off", 7, 1000), ("off", 20, 50)]):
+            sh(f"mkdir here/{case}; pactfs quota set --folder /{case} --bytes 1MiB")
+            db, confirmed = sqlite3.connect(f"here/{case}/db", isolation_level=None), []
+            db.executescript(f"pragma journal_mode = wal; pragma synchronous = {sync}; pragma wal_autocheckpoint = {pages}; create table t (n, b)")
+            try:
+                for n in range(rows):
+                    db.execute("insert into t values (?, randomblob(100000))", [n]), confirmed.append((n,))
+            except sqlite3.Error:
+                pass
+            db.close()
+            sh(f"pactfs quota set --folder /{case} --bytes none")
+            print(len(confirmed) > 4, sqlite3.connect(f"there/{case}/db").execute("select n from t").fetchall() == confirmed)"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True True\n".repeat(4));
+}
