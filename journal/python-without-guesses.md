@@ -113,3 +113,20 @@ Three of the 13 older reproductions of Python's bugs assert withdrawn behaviour.
 Several of those losses can be told from the caller's own stack, with no scan and no patch. `_callers.py` has all that looks at it, and `_layers.py` all that knows fsspec's layers. See
 [half a file](bugs/python-publishes-half-a-file.md), [compressors](bugs/closed-compressor-saves-nothing.md), [caches](bugs/writes-through-fsspec-caches.md),
 [Ctrl-C](bugs/ctrl-c-swallows-later-writes.md) and [queued work](bugs/queued-work-outlives-failed-transaction.md).
+
+## The 89 withdrawn tests, run again for 0.6.0
+
+| kind | what became of it | test now |
+|---|---|---|
+| the guessing does not crash, and the patches break nothing | That code is gone. | `test_no_tricks.py` |
+| late work on threads and in `ThreadPoolExecutor` | Brought back. | `test_late_work.py` |
+| late work in processes and other queues | [Open](bugs/queued-url-outlives-failed-transaction.md). | `test_open_bugs.py` |
+| unrelated threads go on after a failure | They are refused, with an error. | `test_work_that_a_failed_block_left_in_a_pool_is_refused` |
+| finalizers, dropped wrappers and failures publish nothing | Brought back, without the warning that a cache's file used to give. They [found a bug](bugs/dropped-layer-publishes-half-a-file.md). Destructors in C are [open](bugs/arrows-destructor-within-a-call-saves-half-a-file.md). | `test_layers.py` |
+| a commit refuses an unfinished file | Brought back. | `test_layers.py`, `test_a_commit_refuses_an_open_file_whatever_holds_it` |
+| a commit closes finished files | It refuses them, with an error. | the same |
+| appends, patches, compressors and archives on a cache | Refused at `open`. | `test_a_cache_neither_appends_nor_patches`, `test_other_ways_in_which_a_cache_would_lose_a_write_are_refused` |
+| a cache keeps nothing of a failed transaction | Exact if checked, and otherwise refused. | `test_caches.py`, `test_wrappers.py` |
+| Ctrl-C ends a transaction through any wrapper | The next call aborts it, and raises. | `test_failed_calls.py`, `test_sound_programs.py` |
+| a program's own `close` is refused beneath an open writer, or after it has caught a cache's failed local write | Not won back. It saves what has reached the file, as the guide says. | `test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it` |
+| a cache's file raises at a second `close`, and an unchecked cache drops a late download | Not won back. fsspec makes no call on us there. | none |

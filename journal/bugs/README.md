@@ -152,6 +152,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalled on a file that only a snapshot held, and did not name it |
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
+| [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
 | [eight-links-cost-writer-its-name](eight-links-cost-writer-its-name.md) | A writer lost its writes after eight other links of its file had come and gone |
@@ -418,6 +419,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
+| [older-exception-saves-half-a-text-file](older-exception-saves-half-a-text-file.md) | An older exception saved half a file beneath another's text layer |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
@@ -791,6 +793,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key can store blocks in a former submitter's name (open) |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |
+| [wrappers-failed-transaction-swallows-later-writes](wrappers-failed-transaction-swallows-later-writes.md) | A failed `@contextmanager` around `start_transaction` swallowed later writes |
 | [wrappers-transaction-is-not-atomic](wrappers-transaction-is-not-atomic.md) | A failed transaction of a cache or of `DirFileSystem` committed |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |

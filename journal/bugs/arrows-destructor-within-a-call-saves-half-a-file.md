@@ -11,3 +11,5 @@
 **Found by.** Reading, while its family was mended.
 
 **An independent review** upheld this: the calls are identical.
+
+**Other ways.** Python's own text and buffered layers do the same when they lie over a cache's file, or over a program's wrapper, and go as a function returns or in a cycle. `test_layers.py` has those cases.

@@ -1,6 +1,6 @@
 # Writers through a cache of fsspec's shared one local file
 
-**Showed.** Through `filecache` or `simplecache`, two writers of one path stored a mix of their bytes. A program that read a file while it rewrote it stored an empty one. Nothing raised.
+**Showed.** Through `filecache` or `simplecache`, two writers of one path stored a mix of their bytes. A program that read a file while it rewrote it stored an empty one. A read during a write could fetch the old bytes over it, and another process could read its half. Nothing raised.
 
 **Cause.** A cache opens its one copy of the path with `wb`, beneath its readers and its other writers.
 

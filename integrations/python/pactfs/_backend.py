@@ -399,6 +399,8 @@ class Backend(AbstractFileSystem):
             for draft, path in zip(drafts, paths, strict=True):
                 filesystem.put_file(draft.fn, path, mode="create" if "x" in draft.mode else "overwrite")
 
+        for draft in drafts:
+            _layers.check_draft_is_whole(draft)
         if len(drafts) > 1 and isinstance(files := self._files_to_change, Client):
             files.transact(lambda txn: store(txn.filesystem()))
         else:

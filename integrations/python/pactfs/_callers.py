@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import dis
 import inspect
+import io
 import sys
 import threading
 import weakref
@@ -14,6 +16,7 @@ from typing import Any
 # These instructions call nothing. They only drop references.
 _DROPPING = ("POP_TOP", "POP_EXCEPT", "STORE_FAST", "DELETE_FAST", "STORE_DEREF", "DELETE_DEREF")
 _DROPPING_GLOBALS = ("STORE_NAME", "DELETE_NAME", "STORE_GLOBAL", "DELETE_GLOBAL")
+_CLOSING = ("close", "commit")
 _ASYNCHRONOUS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _RESUMABLE = _ASYNCHRONOUS | inspect.CO_GENERATOR
 
@@ -33,14 +36,26 @@ def call_of(function: Callable[..., Any]) -> FrameType | None:
 
 def in_finalizer() -> bool:
     """pyarrow's `ParquetWriter`, for one, completes and closes its file when it is dropped halfway."""
-    for depth, frame in enumerate(frames()):
-        # A destructor in C or C++ has no frame of its own.
-        if frame.f_code.co_name == "__del__" or (depth == 0 and _is_dropping(frame)):
+    is_only_closing = True
+    for frame in frames():
+        # A destructor in C or C++ has no frame of its own, though the layers that it closes may have.
+        if frame.f_code.co_name == "__del__" or (is_only_closing and _is_dropping(frame)):
             return True
+        is_only_closing &= frame.f_code.co_name in _CLOSING
+        # The finalizer of `io`'s classes is in C too, and sets this before it calls a subclass's `close`.
+        if frame.f_code.co_name == "close" and isinstance(layer := next(iter(_arguments(frame)), None), io.IOBase):
+            if getattr(layer, "_finalizing", False):
+                return True
         # It is given the dead reference, unless the program itself has called it.
         if frame.f_code is weakref.finalize.__call__.__code__ and _arguments(frame)[-1] is not None:
             return True
     return False
+
+
+def is_leaving_by_exception() -> bool:
+    """Whether the caller is an `__exit__` in C, such as a text layer's, that a `with` statement has given an exception."""
+    caller = next((frame for frame in frames() if frame.f_code.co_name not in _CLOSING), None)
+    return caller is not None and _instruction(caller) == "WITH_EXCEPT_START"
 
 
 def leaving_failure(package: str = "") -> BaseException | None:
@@ -73,14 +88,19 @@ class Beginners:
 
     def __init__(self) -> None:
         self._running: set[FrameType] = set()
+        self._managers: dict[int, weakref.ref[Any]] = {}
         self._thread, in_task = threading.get_ident(), False
         for frame in frames():
             if in_task and not frame.f_code.co_flags & _RESUMABLE:
                 break
             in_task |= bool(frame.f_code.co_flags & _ASYNCHRONOUS)
             self._running.add(frame)
+            if generator := _context_manager_of(frame):
+                self._managers[id(frame)] = weakref.ref(generator)
 
     def _has_ended(self, frame: FrameType) -> bool:
+        if manager := self._managers.get(id(frame)):
+            return getattr(manager(), "gi_frame", None) is None
         if sys.version_info < (3, 13) and frame.f_code.co_flags & _RESUMABLE:
             # There `clear` would end one that is only suspended.
             is_running = frame in frames() if self._thread == threading.get_ident() else frame.f_back is not None
@@ -97,8 +117,9 @@ class Beginners:
     def have_failed(self) -> bool:
         """Whether an exception has ended one of them."""
         for frame in filter(self._has_ended, self._running.copy()):
-            # A generator that its caller has dropped ends where it last yielded.
-            dropped = ("YIELD_VALUE", "RESUME") if frame.f_code.co_flags & inspect.CO_GENERATOR else ()
+            # An iterator ends where it last yielded if it is dropped, and a context manager if its block fails.
+            is_iterator = frame.f_code.co_flags & inspect.CO_GENERATOR and id(frame) not in self._managers
+            dropped = ("YIELD_VALUE", "RESUME") if is_iterator else ()
             if not _instruction(frame).startswith(("RETURN_", *dropped)):
                 return True
             self._running.discard(frame)
@@ -106,6 +127,13 @@ class Beginners:
 
     def forget(self) -> None:
         self._running.clear()
+
+
+def _context_manager_of(frame: FrameType) -> object:
+    """Its generator, if `contextlib.contextmanager` is running that."""
+    if frame.f_back and frame.f_back.f_code is contextlib._GeneratorContextManager.__enter__.__code__:
+        return frame.f_back.f_locals["self"].gen
+    return None
 
 
 def _is_dropping(frame: FrameType) -> bool:

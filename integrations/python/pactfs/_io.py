@@ -135,6 +135,8 @@ class Raw(io.RawIOBase):
             self._may_be_dropped |= not self._was_written
             return self._end(None)
         failure = self._if_new(_failure()) or _callers.leaving_failure("fsspec.core")
+        if _callers.is_leaving_by_exception():
+            failure = failure or sys.exc_info()[1]
         finish, self._finish, self.failed_to_close = self._finish, None, True
         try:
             if failure:

@@ -109,8 +109,6 @@ def caches_upload() -> Iterator[list[Any]]:
     """Surrounds a `put`. Gives the drafts that a cache is uploading by it, if any, and then removes them."""
     copies = _copies_being_uploaded()
     try:
-        for copy in copies:
-            _check_whole(copy)
         yield copies
     finally:
         for copy in copies:
@@ -135,10 +133,10 @@ def _copies_being_uploaded() -> list[Any]:
     return []
 
 
-def _check_whole(copy: Any) -> None:
+def check_draft_is_whole(copy: Any) -> None:
     in_block = any(_callers.call_of(layer.__exit__) for layer in (LocalTempFile, OpenFile, OpenFiles))
     failure = _callers.leaving_failure() if in_block else sys.exc_info()[1]
-    if failure is _handled_at_open.pop(copy.path, None):
+    if failure is _handled_at_open.pop(copy.path, None) and not _callers.is_leaving_by_exception():
         failure = _callers.leaving_failure("fsspec.")
     many = _callers.call_of(OpenFiles.__exit__)
     if isinstance(failure, (Exception, KeyboardInterrupt)) and not isinstance(failure, StopIteration):

@@ -283,3 +283,13 @@ def test_a_file_can_be_read_while_it_is_rewritten(client, path, kind):
     with fsspec.open(url) as old, fsspec.open(url, "wb") as new:
         new.write(old.read().upper())
     assert client.read(path) == read_url(url) == b"OLD"
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_an_older_exception_discards_a_file_beneath_anothers_text_layer(client, path, cache):
+    try:
+        1 / 0
+    except ZeroDivisionError:
+        with contextlib.suppress(ZeroDivisionError), fsspec.open(f"{cache}pactfs://{path}", "w").open():
+            raise
+    assert client.read(path) == b"old"

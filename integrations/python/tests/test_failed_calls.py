@@ -69,3 +69,18 @@ def test_a_transaction_outlives_a_generator_that_is_dropped(client, spec, home):
     spec.touch(next(paths()))
     spec.end_transaction()
     assert client.listdir(home) == ["f"]
+
+
+def test_but_not_a_context_manager_whose_block_fails(client, spec, home):
+    @contextlib.contextmanager
+    def atomically():
+        spec.start_transaction()
+        yield
+        spec.end_transaction()
+
+    with pytest.raises(ZeroDivisionError), atomically():
+        1 / 0
+    with pytest.raises(errors.Invalid, match="now aborted"):
+        spec.touch(f"{home}/refused")
+    spec.touch(f"{home}/later")
+    assert client.listdir(home) == ["later"]
