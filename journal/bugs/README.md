@@ -681,12 +681,17 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snapshots-are-shed-for-no-gain](snapshots-are-shed-for-no-gain.md) | Scheduled snapshots were shed for bytes that another snapshot kept |
 | [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
+| [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
+| [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
+| [spark-overwrite-drops-its-own-new-partition](spark-overwrite-drops-its-own-new-partition.md) | `saveAsTable` removed a partition that it had just written |
+| [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
+| [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [sqlite-overwrites-a-transactions-row](sqlite-overwrites-a-transactions-row.md) | SQLite overwrote a row that a transaction had committed |

@@ -1,11 +1,15 @@
 # A Spark reader can miss the partitions that a commit added (open)
 
-**Showed.** An append adds files to old partitions and makes a new one. Until the catalog has the new one, a query sees only the rest of the append. A pattern that matches folders has the same gap between its expansion and their listing.
+**Showed.** An append adds files to old partitions and makes a new one. Until the catalog has the new one, a query sees only the rest of the append. A pattern that matches folders had the same gap between its expansion and their listing.
 
 **Cause.** The list of folders comes from outside the transaction.
 
-**Fix.** None. Reading every folder on the disk would bring back partitions that were dropped from the catalog on purpose, and pactfs holds the same in both cases.
+**Fix.** A pattern is expanded again after the listing, and the reader fails if it matches other names. A write to a catalog's table that makes partitions commits a notice too, which its driver removes once the catalog has them. A reader waits for that, and then asks the catalog again. Telling the catalog before the commit would have left empty partitions after a crash, which `IF NOT EXISTS` then skips.
 
-**Test.** `test_a_query_has_the_partitions_that_a_commit_has_just_added`, which is expected to fail.
+**Still open** where the folder is written by its path, so that nobody tells the catalog. Reading every folder on the disk would bring back partitions that were dropped from the catalog on purpose, and pactfs holds the same in both cases.
+
+**Cost.** A query lists its catalog twice. If a driver is killed between the two steps, queries fail after a minute, until the table is repaired.
+
+**Test.** `test_a_query_just_after_sparks_own_commit_waits_for_its_partitions` and the next. `test_a_query_has_the_partitions_that_a_commit_has_just_added` is expected to fail.
 
 **Found by.** Reading, while [the listing](spark-reader-counts-half-an-append.md) was mended.

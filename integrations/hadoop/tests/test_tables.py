@@ -1,9 +1,11 @@
 """Spark in this process, on a real mount: rival writers, readers beside commits, and tables in a catalog."""
 
 import os
+import re
 import subprocess
+import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -178,3 +180,100 @@ def test_save_as_table_leaves_another_table_in_its_default_folder_alone(spark, t
     with pytest.raises(Exception, match="LOCATION_ALREADY_EXISTS"):
         overwrite_sales(spark, 0)
     assert spark.table("archive").count() == 7
+
+
+def test_a_query_just_after_sparks_own_commit_waits_for_its_partitions(spark, cluster, table, tmp_path):
+    make_sales(spark, cluster, table)
+    program, go = tmp_path / "slow", tmp_path / "go"
+    hold = f"while [ -e {table}/shop=3 ] && [ ! -e {go} ]; do sleep 0.05; done"
+    program.write_text(f'#!/bin/bash\npactfs "$@" | while read -r answer; do {hold}; printf "%s\\n" "$answer"; done')
+    program.chmod(0o755)
+    spark.conf.set("pactfs.program", str(program))
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(spark.sql, "insert into sales values (7, 1), (7, 3)")
+        eventually(lambda: (table / "shop=3").exists() or writer.done())
+        reader = pool.submit(spark.table("sales").count)
+        wait([reader], timeout=4)
+        go.touch()
+    assert (writer.exception(), reader.result()) == (None, 4)
+    assert sorted(os.listdir(table)) == ["_SUCCESS", "shop=1", "shop=2", "shop=3"]
+
+
+@one_catalog
+def test_a_pattern_that_matches_folders_misses_no_new_one(spark, cluster, table):
+    def grow():
+        for shops in range(2, 25):
+            append_to_each_shop(cluster, table, shops)
+            time.sleep(0.2)
+
+    append_to_each_shop(cluster, table, 1)
+    counts, is_last = set(), False
+    with ThreadPoolExecutor() as pool:
+        growing = pool.submit(grow)
+        while not is_last:
+            is_last = growing.done()
+            try:
+                counts.add(len(spark.read.schema("id long").csv(f"file://{table}/shop=*").inputFiles()))
+            except Exception as error:
+                assert not is_last and re.search("read it again|changed during", str(error))
+    assert 300 in counts and counts <= {shops * (shops + 1) // 2 for shops in range(25)}
+
+
+@one_catalog
+def test_an_overwrite_replaces_a_link_and_spares_what_it_leads_to(spark, table):
+    spark.range(3).write.parquet(f"file://{table}/run1")
+    (table / "latest").symlink_to(table / "run1")
+    spark.range(1).write.parquet(f"file://{table}/latest", "append")
+    spark.range(9).write.parquet(f"file://{table}/latest", "overwrite")
+    assert [spark.read.parquet(f"file://{table}/{name}").count() for name in ("run1", "latest")] == [4, 9]
+
+
+@one_catalog
+@pytest.mark.parametrize("mode", ["static", "dynamic"])
+@pytest.mark.parametrize("place", ["sales/day=1", "elsewhere"])
+def test_so_does_an_overwrite_of_a_partition(spark, table, mode, place):
+    spark.conf.set("spark.sql.sources.partitionOverwriteMode", mode)
+    spark.range(3).write.parquet(f"file://{table}/archive")
+    (table / "sales").mkdir()
+    (table / place).symlink_to(table / "archive")
+    spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{table}/sales'")
+    spark.sql(f"alter table sales add partition (day = 1) location 'file://{table}/{place}'")
+    spark.sql("insert into sales values (6, 1)")
+    spark.sql("insert overwrite sales " + ("partition (day = 1) values (7)" if mode == "static" else "values (7, 1)"))
+    assert spark.table("sales").collect() == [(7, 1)]
+    assert spark.read.parquet(f"file://{table}/archive").count() == 4
+
+
+def test_a_cached_table_has_the_rows_of_an_overwrite(spark):
+    overwrite_sales(spark, 0)
+    spark.sql("cache table sales")
+    assert spark.table("sales").select("id").cache().collect() == [(0,)]
+    overwrite_sales(spark, 5)
+    assert spark.table("sales").collect() == [(5, 5)]
+    assert spark.table("sales").select("id").collect() == [(5,)]
+
+
+@one_catalog
+def test_appended_files_get_their_tables_group_and_copies(spark, cluster, table):
+    for command in ["mkdir"], ["chown", ":patients"], ["chmod", "2775"], ["set-copies", "4"]:
+        cluster.run("pactfs", *command, f"/{table.name}")
+    spark.range(1).write.parquet(f"file://{table}", "append")
+    assert {(file["group"], file["copies"]) for file in cluster.json("ls", f"/{table.name}")} == {("patients", 4)}
+
+
+@one_catalog
+def test_a_relative_path_is_not_taken_for_the_old_tables_folder(spark, table):
+    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+    overwrite_sales(spark, 0)
+    spark.sql(f"alter table sales set location 'file://{table}/events'")
+    events = spark.conf.get("spark.sql.warehouse.dir") + "/events"
+    spark.sql("select 7 as id, 7 as day").write.parquet(events, partitionBy="day")
+    spark.sql("select 2 as id, 2 as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path="events")
+    assert spark.read.parquet(events).count() == 2
+
+
+def test_dropping_the_old_table_spares_a_partition_of_the_new_one(spark, table):
+    overwrite_sales(spark, 0)
+    spark.sql(f"alter table sales add partition (day = 5) location 'file://{table}/day=5'")
+    spark.sql("select 5 as id, 5 as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path=f"file://{table}")
+    assert spark.table("sales").collect() == [(5, 5)]

@@ -38,7 +38,7 @@ final class Listings {
     return plan.transformUp(PartialFunction.<LogicalPlan, LogicalPlan>fromFunction(node -> {
       if (node instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files
           && files.location() instanceof CatalogFileIndex index && isMounted(index)) {
-        HadoopFsRelation listed = files.copy(index.filterPartitions(List$.MODULE$.empty()), files.partitionSchema(),
+        HadoopFsRelation listed = files.copy(listPartitions(index), files.partitionSchema(),
             files.dataSchema(), files.bucketSpec(), files.fileFormat(), files.options(), files.sparkSession());
         return table.copy(listed, table.output(), table.catalogTable(), table.isStreaming(), table.stream());
       }
@@ -46,15 +46,37 @@ final class Listings {
     }));
   }
 
+  /** The catalog is asked again after the files have been listed, since a commit may have come in between. */
+  private static InMemoryFileIndex listPartitions(CatalogFileIndex catalog) {
+    InMemoryFileIndex index = catalog.filterPartitions(List$.MODULE$.empty());
+    for (int tries = 0; tries < TRIES_MAX; tries++) {
+      settle(index);
+      MountedPath.of(catalog.rootPaths().head()).ifPresent(NewPartitions::await);
+      InMemoryFileIndex again = catalog.filterPartitions(List$.MODULE$.empty());
+      if (again.rootPaths().toSet().equals(index.rootPaths().toSet())) {
+        return index;
+      }
+      index = again;
+    }
+    throw new IllegalStateException(catalog.rootPaths().head() + " changed during each of " + TRIES_MAX + " listings; read it again");
+  }
+
   static void settle(LogicalPlan plan) {
     for (LogicalPlan leaf : CollectionConverters.asJava(plan.collectLeaves())) {
-      if (indexOf(leaf) instanceof InMemoryFileIndex index && !SETTLED.contains(index.leafFiles())) {
-        synchronized (index) {
-          if (isMounted(index)) {
-            listUntilSteady(index);
-          }
-          SETTLED.add(index.leafFiles());
+      if (indexOf(leaf) instanceof InMemoryFileIndex index) {
+        settle(index);
+      }
+    }
+  }
+
+  private static void settle(InMemoryFileIndex index) {
+    if (!SETTLED.contains(index.leafFiles())) {
+      synchronized (index) {
+        if (isMounted(index)) {
+          listUntilSteady(index);
+          MountFileSystem.checkPatternsStillMatch(CollectionConverters.asJava(index.rootPaths()));
         }
+        SETTLED.add(index.leafFiles());
       }
     }
   }

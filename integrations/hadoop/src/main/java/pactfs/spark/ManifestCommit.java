@@ -3,11 +3,16 @@ package pactfs.spark;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.apache.hadoop.fs.FileSystem;
@@ -33,17 +38,18 @@ import scala.jdk.javaapi.CollectionConverters;
  * <p>The driver makes one of these for a job, and each attempt gets a serialized copy.
  */
 final class ManifestCommit extends FileCommitProtocol implements Serializable {
-  /** One line of a manifest. Its paths are those in pactfs. */
-  private record Move(String staged, String folder, String name) implements Serializable {}
+  /** One line of a manifest. Its paths are those in pactfs. {@code partition} is as in {@code day=2}, or null. */
+  private record Move(String staged, String folder, String partition, String name) implements Serializable {}
 
   private final String jobId;
-  private final MountedPath output;
+  private MountedPath output;
   private final MountedPath staging;
   private final boolean overwritesPartitions;
 
   // Only the driver has these.
   private final transient Set<String> overwritten = new TreeSet<>();
   private final transient boolean isNew;
+  private final transient Optional<NewPartitions> newPartitions = NewPartitions.ofRunningCommand();
   private final transient Optional<StaticPartition> partition = StaticPartition.beingOverwritten();
   /** Whether the job runs only because its partition is missing, and so must fail if another makes that. */
   private final transient boolean claimsPartition;
@@ -65,13 +71,18 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   /** Spark calls this before the job starts, for what it overwrites. */
   @Override
   public boolean deleteWithJob(FileSystem files, Path path, boolean recursive) {
-    overwritten.add(output.onSameMount(path).inPactfs());
+    MountedPath name = output.nameOnSameMount(path);
+    overwritten.add(name.inPactfs());
+    // If the output is a link, a folder takes its place.
+    if (MountedPath.of(path).equals(Optional.of(output))) {
+      output = name;
+    }
     return true;
   }
 
   @Override
   public void setupJob(JobContext job) {
-    createFolders(staging);
+    createStaging();
     // The commit will need the program and a key to the mounted cluster. It is better to hear of their lack now.
     try (Batch batch = new Batch(job.getConfiguration())) {
       batch.transact(List.of(Request.stat(staging.inPactfs())));
@@ -91,15 +102,16 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public String newTaskTempFile(TaskAttemptContext attempt, Option<String> partition, FileNameSpec name) {
-    return stage(attempt, partition.isDefined() ? output.resolve(partition.get()) : output, name);
+    MountedPath folder = partition.isDefined() ? output.resolve(partition.get()) : output;
+    return stage(attempt, folder, partition.getOrElse(() -> null), name);
   }
 
   @Override
   public String newTaskTempFileAbsPath(TaskAttemptContext attempt, String folder, FileNameSpec name) {
-    return stage(attempt, output.onSameMount(new Path(folder)), name);
+    return stage(attempt, output.nameOnSameMount(new Path(folder)), null, name);
   }
 
-  private String stage(TaskAttemptContext attempt, MountedPath folder, FileNameSpec name) {
+  private String stage(TaskAttemptContext attempt, MountedPath folder, String partition, FileNameSpec name) {
     if (manifest.isEmpty()) {
       try {
         // Not its parents: an attempt that outlives its job must fail, and not make the staging folder again.
@@ -112,7 +124,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     MountedPath staged = attemptFolder.resolve(manifest.size() + name.suffix());
     // Spark's own count starts again for each partition, and several partitions may have one folder.
     String finalName = String.format("%spart-%05d-%s-%05d%s", name.prefix(), task, jobId, manifest.size(), name.suffix());
-    manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), finalName));
+    manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), partition, finalName));
     return StagedFileSystem.pathOf(staged);
   }
 
@@ -146,8 +158,14 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     overwritten.forEach(path -> requests.add(Request.removeIfPresent(path)));
     // If another job has made the output meanwhile, this one fails, and their files are not mixed.
     requests.add(isNew ? Request.mkdir(output.inPactfs()) : Request.mkdirs(output.inPactfs()));
-    folders.forEach(folder -> requests.add(Request.mkdirs(folder)));
-    moves.forEach(move -> requests.add(Request.rename(move.staged(), move.folder() + "/" + move.name())));
+    Map<String, String> places = new TreeMap<>();
+    folders.forEach(folder -> places.put(folder, placeOf(folder)));
+    places.values().forEach(place -> requests.add(Request.mkdirs(place)));
+    moves.forEach(move -> requests.add(Request.rename(move.staged(), places.get(move.folder()) + "/" + move.name())));
+    List<String> written = moves.stream().map(Move::partition).filter(Objects::nonNull).distinct().toList();
+    Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
+    String notice = output.resolve(NewPartitions.NOTICE_PREFIX + jobId).inPactfs();
+    adding.ifPresent(table -> requests.add(Request.createIfAbsent(notice)));
     if (job.getConfiguration().getBoolean("mapreduce.fileoutputcommitter.marksuccessfuljobs", true)) {
       requests.add(Request.createIfAbsent(output.resolve("_SUCCESS").inPactfs()));
     }
@@ -157,6 +175,25 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
     }
+    if (adding.isPresent()) {
+      try (Batch batch = new Batch(job.getConfiguration())) {
+        adding.get().add(written);
+        batch.transact(List.of(Request.removeIfPresent(notice)));
+      } catch (Exception error) {
+        throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);
+      }
+    }
+  }
+
+  /** Where a folder's files go: through its links, unless the commit removes those. */
+  private String placeOf(String folder) {
+    for (java.nio.file.Path above = java.nio.file.Path.of(folder); above != null; above = above.getParent()) {
+      if (isNew || overwritten.contains(above.toString())) {
+        return folder;
+      }
+    }
+    String local = new MountedPath(output.mount(), output.top(), folder).local().toString();
+    return output.onSameMount(new Path("file", null, local)).inPactfs();
   }
 
   /** A commit whose outcome is unknown either came before this, or conflicts with it. */
@@ -170,9 +207,18 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
   }
 
-  private static void createFolders(MountedPath folder) {
+  /** If the output's folder stays, this is made in there and moved out, so that its files inherit that group and copies. */
+  private void createStaging() {
     try {
-      Files.createDirectories(folder.local());
+      if (!isNew && !overwritten.contains(output.inPactfs())) {
+        try {
+          Files.move(Files.createDirectory(output.local().resolve(staging.local().getFileName())), staging.local());
+          return;
+        } catch (NoSuchFileException | AccessDeniedException replacedOrClosed) {
+          FileUtil.fullyDelete(output.local().resolve(staging.local().getFileName()).toFile());
+        }
+      }
+      Files.createDirectories(staging.local());
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

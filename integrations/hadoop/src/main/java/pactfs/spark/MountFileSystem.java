@@ -9,9 +9,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
+import org.apache.commons.collections4.map.ReferenceIdentityMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -29,6 +36,12 @@ import org.apache.hadoop.fs.permission.FsPermission;
  * describe one file, describes a folder's files one after another, and looks for a checksum file at every open.
  */
 public final class MountFileSystem extends LocalFileSystem {
+  private record Expansion(MountFileSystem files, Path pattern, Set<String> matches) {}
+
+  /** For each folder that a pattern has matched, until a reader has listed it. Spark passes the very object on. */
+  private static final Map<Path, Expansion> EXPANSIONS =
+      Collections.synchronizedMap(new ReferenceIdentityMap<>(ReferenceStrength.WEAK, ReferenceStrength.HARD));
+
   public MountFileSystem() {
     super(new Raw());
   }
@@ -50,11 +63,34 @@ public final class MountFileSystem extends LocalFileSystem {
     for (int tries = 0; tries < Listings.TRIES_MAX; tries++) {
       FileStatus[] after = super.globStatus(pattern);
       if (Arrays.equals(before, after)) {
+        Expansion expansion = new Expansion(this, pattern, namesOf(after));
+        Stream.of(after).filter(FileStatus::isDirectory).forEach(folder -> EXPANSIONS.put(folder.getPath(), expansion));
         return after;
       }
       before = after;
     }
     throw new IOException("what matches " + pattern + " changed during each of " + Listings.TRIES_MAX + " listings");
+  }
+
+  /** A commit between a pattern's expansion and the listing of its folders may have added another. */
+  static void checkPatternsStillMatch(List<Path> listed) {
+    Set<Expansion> expansions = Collections.newSetFromMap(new IdentityHashMap<>());
+    listed.stream().map(EXPANSIONS::remove).filter(Objects::nonNull).forEach(expansions::add);
+    for (Expansion expansion : expansions) {
+      try {
+        if (!namesOf(expansion.files.globStatus(expansion.pattern)).equals(expansion.matches)) {
+          throw new IllegalStateException("what matches " + expansion.pattern + " changed while it was being listed; read it again");
+        }
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+  }
+
+  /** Spark's readers skip hidden names, such as those of staging folders. */
+  private static Set<String> namesOf(FileStatus[] matches) {
+    return Stream.ofNullable(matches).flatMap(Stream::of).map(FileStatus::getPath)
+        .filter(path -> !path.getName().matches("\\..*|_[^=]*")).map(Path::toString).collect(Collectors.toSet());
   }
 
   /** Hadoop's own class takes a folder that it cannot list for empty. */

@@ -76,6 +76,12 @@ record MountedPath(String mount, String top, String inPactfs) implements Seriali
         () -> new IllegalArgumentException(other + " is not below " + mount + ", so it cannot join the commit"));
   }
 
+  /** As {@link #onSameMount}, but a last name that is a link in pactfs stands for itself, as it does for a removal. */
+  MountedPath nameOnSameMount(org.apache.hadoop.fs.Path other) {
+    return Optional.ofNullable(other.getParent()).flatMap(MountedPath::of).filter(parent -> parent.mount.equals(mount))
+        .map(parent -> parent.resolve(other.getName())).orElseGet(() -> onSameMount(other));
+  }
+
   MountedPath resolve(String below) {
     return new MountedPath(mount, top, Path.of(inPactfs, below).toString());
   }

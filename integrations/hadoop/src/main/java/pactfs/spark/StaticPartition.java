@@ -18,13 +18,17 @@ import scala.jdk.javaapi.OptionConverters;
 record StaticPartition(String folder, boolean mustBeNew) {
   /** That of the command which this thread is running. */
   static Optional<StaticPartition> beingOverwritten() {
+    return runningInsert()
+        .filter(insert -> insert.mode() == SaveMode.Overwrite && insert.staticPartitions().nonEmpty())
+        .map(insert -> new StaticPartition(folderOf(insert), insert.ifPartitionNotExists()));
+  }
+
+  static Optional<InsertIntoHadoopFsRelationCommand> runningInsert() {
     return OptionConverters.toJava(SparkSession.getActiveSession())
         .map(session -> session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
         .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)))
         .map(QueryExecution::analyzed)
-        .map(plan -> plan instanceof InsertIntoHadoopFsRelationCommand insert ? insert : null)
-        .filter(insert -> insert.mode() == SaveMode.Overwrite && insert.staticPartitions().nonEmpty())
-        .map(insert -> new StaticPartition(folderOf(insert), insert.ifPartitionNotExists()));
+        .map(plan -> plan instanceof InsertIntoHadoopFsRelationCommand insert ? insert : null);
   }
 
   private static String folderOf(InsertIntoHadoopFsRelationCommand insert) {

@@ -69,8 +69,8 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
     String unique = "pactfs_draft_" + UUID.randomUUID().toString().replace("-", "");
     TableIdentifier draftName = new TableIdentifier(unique, name.database(), name.catalog());
     Map<String, String> options = wanted.storage().properties();
-    // A path with no scheme takes that of the old folder.
-    boolean replacesManaged = isManaged(old) && folderOf(old).equals(MountedPath.of(new Path(old.location().resolve(folder))));
+    Path resolved = new Path(new Path(catalog.getDatabaseMetadata(name.database().get()).locationUri()), new Path(folder));
+    boolean replacesManaged = isManaged(old) && folderOf(old).equals(MountedPath.of(resolved));
     if (isManaged(wanted)) {
       // Spark would write into an empty folder: the old table's once that is dropped, or one that it has checked.
       if (!replacesManaged) {
@@ -100,7 +100,15 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
     Seq<CatalogTablePartition> partitions = draft.tracksPartitionsInCatalog() && draft.partitionColumnNames().nonEmpty()
         ? catalog.listPartitions(draftName, Option.empty()) : null;
 
-    if (folderOf(draft).filter(made -> made.local().startsWith(folderOf(old).get().local())).isPresent()) {
+    // Dropping a managed table removes its folder, and those of its partitions.
+    if (isManaged(old) && old.tracksPartitionsInCatalog() && old.partitionColumnNames().nonEmpty()) {
+      var shared = CollectionConverters.asJava(catalog.listPartitions(name, Option.empty())).stream()
+          .filter(partition -> overlaps(partition.location(), draft)).map(CatalogTablePartition::spec).toList();
+      if (!shared.isEmpty() && !overlaps(old.location(), draft)) {
+        catalog.dropPartitions(name, CollectionConverters.asScala(shared).toSeq(), true, false, true);
+      }
+    }
+    if (overlaps(old.location(), draft)) {
       catalog.alterTable(copy(old, name, CatalogTableType.EXTERNAL(), old.location(), old.storage().properties()));
       if (!describe(catalog, name).tableType().equals(CatalogTableType.EXTERNAL())) {
         throw new IllegalStateException("the new table is " + draftName + "; dropping " + name + " would remove its files");
@@ -113,7 +121,14 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
       catalog.createPartitions(name, partitions, true);
     }
     catalog.dropTable(draftName, true, false);
-    catalog.refreshTable(name);
+    // Unlike the catalog's own call, this also plans cached queries anew, which have the old partitions.
+    session.catalog().refreshTable(name.quotedString());
+  }
+
+  private static boolean overlaps(URI location, CatalogTable table) {
+    return MountedPath.of(new Path(location)).map(MountedPath::local)
+        .flatMap(one -> folderOf(table).map(MountedPath::local).filter(other -> one.startsWith(other) || other.startsWith(one)))
+        .isPresent();
   }
 
   /** One driver's overwrites of a table take turns, since swapping its entry takes several steps. */
