@@ -668,7 +668,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
 | [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
+| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` or `cp -a` onto a file split hard links |
+| [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
+| [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
 | [snapshot-refuses-file-that-lost-a-link](snapshot-refuses-file-that-lost-a-link.md) | A snapshot refused colleagues a file that had lost a second link |

@@ -10,4 +10,4 @@
 
 **Found by.** Reading, while [its family](snakemake-rule-changes-files-group.md) was mended.
 
-**Other ways.** An independent test showed the same for a file that is renamed and then replaced by `sed -i`, or copied back to its old name. The overlay ends as it would after a copy. The test has both.
+**Other ways.** An independent test showed the same for a file that is renamed and then replaced by `sed -i`, or copied back to its old name. The second is fixed, since the renamed file still names its origin. After the first, the overlay ends as it would after a copy.

@@ -4,8 +4,8 @@
 
 **Cause.** Both came with [keeping files' owners](snakemake-rule-changes-files-group.md). A copy whose original is removed counts as a rename, since `mv` moves a folder that way. And every file seems to be the rule's own, so its `ln` succeeds.
 
-**Fix.** None has been tried. If no copy counted as a rename, the files of a moved folder would lose their owners and coding.
+**Fix.** A copy of another's file counts as a rename only if its whole folder has gone the same way. `cp -a` and `rm -r` of a folder leave just what `mv` does, so that case is still open, as is the second way.
 
-**Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`, which is expected to fail. The second way has none.
+**Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`. `test_so_is_a_copy_of_anothers_folder` is expected to fail. The second way has none.
 
 **Found by.** An independent test of that fix.

@@ -25,6 +25,8 @@ UPLOADS_AT_ONCE = 8
 REMOVALS_AT_ONCE = 200
 PR_SET_CHILD_SUBREAPER = 36
 VERSION = "user.pactfs.version"
+# Each file has its version under one of these too. `cp -a` onto a file replaces only those that its source has.
+ALONE, LINKED = "user.pactfs.alone", "user.pactfs.linked"
 # The executor submits a job again if these are its last words.
 RUN_AGAIN = ", so the job has changed nothing, and must run again"
 
@@ -184,10 +186,8 @@ class Changes:
 
     def store(self, parking: Path) -> None:
         """`parking` is a folder in which renamed files can wait, since their old and new folders may both be replaced."""
-        names: dict[int, list[Path]] = {}
-        for entry in sorted(self.entries.values(), key=Entry.is_in_place, reverse=True):
-            if stat.S_ISREG(entry.new.st_mode):
-                names.setdefault(entry.new.st_ino, []).append(entry.path)
+        self.restore_origins()
+        names = self.names_by_file()
         files = [self.entries[paths[0]] for paths in names.values()]
         sources = self.find_renamed(files)
         self.check_links_agree(files, sources)
@@ -218,23 +218,87 @@ class Changes:
             self.found = dict(zip(paths, pool.map(current, paths), strict=True))
             list(pool.map(store_names, names.values()))
 
+    def vacated(self) -> Iterator[Path]:
+        """The snapshot's files that may have left their names."""
+        for entry in self.entries.values():
+            has_stayed = entry.is_in_place() and entry.is_copied_up()
+            if entry.old and not entry.is_merged and not has_stayed and entry.path not in self.spared:
+                yield from leaves_in_snapshot(entry.path)
+
+    def restore_origins(self) -> None:
+        """`cp -a` onto a file gives it the source's version, as a rename would. Only the copy reaches its other names."""
+        vacated = functools.cache(lambda mark: [path for path in self.vacated() if attribute("lower" / path, mark)])
+        # `ln -f` gives one file several old names, and it may have come from any of them.
+        old_names: dict[int, list[Entry]] = {}
+        for entry in self.entries.values():
+            if entry.old and entry.is_copied_up():
+                old_names.setdefault(entry.new.st_ino, []).append(entry)
+        for entry in [entry for names in old_names.values() if not any(map(Entry.is_in_place, names)) for entry in names]:
+            path, has_one_name = entry.path, len(old_names[entry.new.st_ino]) == 1
+            own, marked = attribute("lower" / path, LINKED), attribute("upper" / path, LINKED)
+            if own and marked:
+                marks = (mark for mark in (ALONE, LINKED) if attribute("upper" / path, mark))
+                if marked != own and not (has_one_name and all(other == path for mark in marks for other in vacated(mark))):
+                    sys.exit(
+                        f"pactfs: /{path} has hard links, and the rule may have copied or renamed a file onto it, "
+                        "so the job has changed nothing; use plain `cp`, or rename it outside the rule"
+                    )
+                self.entries[path] = replace(entry, origin=own)
+
+    def names_by_file(self) -> dict[object, list[Path]]:
+        """The snapshot shows each name as a file apart, so `mv` of a folder copies them apart. Here they are joined."""
+        identities: dict[int, object] = {}
+        names: dict[object, list[Path]] = {}
+        for entry in sorted(self.entries.values(), key=Entry.is_in_place, reverse=True):
+            if stat.S_ISREG(entry.new.st_mode):
+                folder = self.moved_with(entry)
+                identity = identities.setdefault(entry.new.st_ino, (folder, entry.origin) if folder else entry.new.st_ino)
+                names.setdefault(identity, []).append(entry.path)
+                first = self.entries[names[identity][0]]
+                if first.new.st_ino != entry.new.st_ino and not filecmp.cmp("upper" / first.path, "upper" / entry.path, False):
+                    sys.exit(f"pactfs: the rule moved /{entry.path} and changed one of its hard links, so it has changed nothing")
+        return names
+
+    def moved_with(self, file: Entry) -> Path | None:
+        """The outermost folder whose move has brought the file along."""
+        source = self.moved_from(file.path.parent) if file.origin and not file.is_copied_up() else None
+        if not source or not os.path.lexists(old := "lower" / source / file.path.name) or attribute(old, VERSION) != file.origin:
+            return None
+        folder = file.path.parent
+        while folder.name == source.name and self.moved_from(folder.parent) == source.parent:
+            folder, source = folder.parent, source.parent
+        return folder
+
+    def moved_from(self, folder: Path) -> Path | None:
+        if origin := attribute("upper" / folder, "user.pactfs.path"):
+            source = Path(origin).relative_to("/")
+            if any(path in self.entries and not self.entries[path].is_merged for path in [source, *source.parents]):
+                return source
+        return None
+
     def find_renamed(self, files: list[Entry]) -> dict[Path, Path]:
         """The old name of each file that has a new one. `mv` moves a folder by copying it, so copies count too."""
         strays = sorted((file for file in files if file.origin and not file.is_in_place()), key=Entry.is_copied_up, reverse=True)
+        renamed = {file.origin for file in strays if file.is_copied_up()}
         vacated: dict[str | None, list[Path]] = {}
-        for entry in self.entries.values() if strays else []:
-            if entry.old and not entry.is_merged and not entry.is_in_place() and entry.path not in self.spared:
-                for path in leaves_in_snapshot(entry.path):
-                    vacated.setdefault(attribute("lower" / path, VERSION), []).append(path)
+        for path in self.vacated() if strays else []:
+            version = attribute("lower" / path, VERSION)
+            if version in renamed or not (path in self.entries and self.entries[path].is_in_place()):
+                vacated.setdefault(version, []).append(path)
         sources = {}
         for file in filter(lambda file: vacated.get(file.origin), strays):
             source = vacated[file.origin].pop()
             found = current(source) or clash(source)
-            # A copy shares nothing with the old file's other names, and its maker may give it any mode.
-            may_have_mode = found["owner"] == submitter() or ("lower" / source).lstat().st_mode == file.new.st_mode
-            # `cp -a` onto an old file leaves the same marks as a rename.
-            is_alone = found["links"] == 1
-            if (is_alone or not file.old) if file.is_copied_up() else (is_alone and may_have_mode):
+            if not file.is_copied_up():
+                # A copy shares nothing with the old file's other names, and is its maker's, who may give it any mode.
+                is_carried = self.moved_with(file) and ("lower" / source).lstat().st_mode == file.new.st_mode
+                is_renamed = found["links"] == 1 and (found["owner"] == submitter() or is_carried)
+            elif attribute("upper" / file.path, LINKED):
+                is_renamed = found["links"] == 1 or not attribute("upper" / file.path, ALONE)
+            else:
+                # A worker before release 0.6.0 gives no such marks.
+                is_renamed = found["links"] == 1 or not file.old
+            if is_renamed:
                 sources[file.path] = source
             else:
                 self.models[file.path] = found
@@ -254,10 +318,8 @@ class Changes:
 
     def model_of(self, folder: Path) -> Any:
         """The folder that a new one was moved from, or else the one that it replaces."""
-        if origin := attribute("upper" / folder, "user.pactfs.path"):
-            source = Path(origin).relative_to("/")
-            if any(path in self.entries and not self.entries[path].is_merged for path in [source, *source.parents]):
-                return current(source)
+        if source := self.moved_from(folder):
+            return current(source)
         return current(folder) if self.entries[folder].old else None
 
     def park(self, source: Path, parking: Path) -> Path:
@@ -318,7 +380,7 @@ class Changes:
             pactfs("put", str(upper), f"/{path}")
         if keeps_mode and found["mode"] != mode:
             chmod(path, found["mode"] & 0o777)
-        take_after(self.models.get(path, found), path)
+        take_after(found if renamed_from else self.models.get(path, found), path)
 
     def store_other(self, entry: Entry) -> None:
         self.make_way(entry)
@@ -385,6 +447,8 @@ def remove_seen_entries(folder: Path) -> bool:
             return False
         if found["type"] == "dir":
             return is_folder("lower" / path) and remove_seen_entries(path)
+        if stat.S_ISREG(("lower" / path).lstat().st_mode) and not attribute("lower" / path, VERSION):
+            sys.exit(f"pactfs: cannot tell whether /{path} has changed, since you may not read it; remove it outside the rule")
         return is_as_seen(found, path)
 
     entries = json.loads(pactfs("ls", "--json", f"/{folder}"))

@@ -497,8 +497,18 @@ def test_a_job_that_a_killed_snakemake_left_is_cancelled_though_its_rule_was_ren
     assert states == ["cancelled", "published"]
 
 
-@pytest.mark.xfail(reason="snakemake-copy-loses-its-group", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("steps", ["cp -p cohort out", "mv cohort out; sed -i s/p/P/ out", "mv cohort out; cp -a out cohort"])
+def open_bug(name):
+    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        pytest.param("cp -p cohort out", marks=open_bug("snakemake-copy-loses-its-group")),
+        pytest.param("mv cohort out; sed -i s/p/P/ out", marks=open_bug("snakemake-copy-loses-its-group")),
+        "mv cohort out; cp -a out cohort",
+    ],
+)
 def test_a_copy_by_cp_p_keeps_its_group(workflow, steps):
     workflow.write(f'rule copy:\n    output: "out"\n    shell: "{steps}"\n')
     (workflow / "cohort").write_text("patient 1\n")
@@ -523,21 +533,33 @@ rule copy:
     assert workflow.stat("cohort")["group"] == workflow.stat("cohort.bak")["group"] == "patients"
 
 
-def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(workflow):
-    cluster, key = workflow.cluster, workflow.signals / "ada.toml"
-    cluster.run("pactfs", "user", "add", "ada", "--out", key)
-    workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out"\n')
-    (workflow / "ref").write_text("ACGT")
-    cluster.run("pactfs", "chown", "ada", f"/{workflow.folder.name}")
-    files = cluster.folder / "ada"
+def run_as(workflow, user, code=0):
+    cluster, key = workflow.cluster, workflow.signals / f"{user}.toml"
+    cluster.run("pactfs", "user", "add", user, "--out", key)
+    cluster.run("pactfs", "chown", user, f"/{workflow.folder.name}")
+    files = cluster.folder / user
     files.mkdir()
     mount = cluster.start("pactfs", "mount", "--cluster", key, files, stdout=None)
     try:
         eventually(files.is_mount)
-        Workflow(cluster, files / workflow.folder.name).run("--pactfs-cluster", key)
+        return Workflow(cluster, files / workflow.folder.name).run("--pactfs-cluster", key, code=code)
     finally:
         mount.terminate()
         mount.wait()
+
+
+def test_a_removal_does_not_pass_over_a_file_that_the_submitter_may_not_read(workflow):
+    workflow.write('rule clear:\n    output: touch("out")\n    shell: "rm -rf shared"\n')
+    (workflow / "shared").mkdir()
+    (workflow / "shared").chmod(0o777)
+    (workflow / "shared/private").touch(0o600)
+    assert "you may not read it" in run_as(workflow, "bob", code=1)
+
+
+def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(workflow):
+    workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out"\n')
+    (workflow / "ref").write_text("ACGT")
+    run_as(workflow, "ada")
     assert (workflow / "out").read_text() == "ACGT"
     assert (workflow.stat("ref")["owner"], workflow.stat("out")["owner"]) == ("admin", "ada")
 
@@ -551,20 +573,72 @@ def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
     assert ((workflow / "mine").read_text(), workflow.stat("mine")["links"]) == ("raw", 1)
 
 
-@pytest.mark.xfail(reason="snakemake-moved-folder-splits-hard-links", raises=AssertionError, strict=True)
-def test_a_moved_folder_keeps_its_hard_links(workflow):
+@pytest.mark.parametrize("link", ["old/b", pytest.param("outside", marks=open_bug("snakemake-moved-folder-splits-hard-links"))])
+def test_a_moved_folder_keeps_its_hard_links(workflow, link):
     workflow.write('rule move:\n    output: touch("out")\n    shell: "mv old new"\n')
     (workflow / "old").mkdir()
     (workflow / "old/a").touch()
-    os.link(workflow / "old/a", workflow / "old/b")
+    os.link(workflow / "old/a", workflow / link)
     workflow.run()
     assert workflow.stat("new/a")["links"] == 2
 
 
-@pytest.mark.xfail(reason="snakemake-copy-of-anothers-file-stays-theirs", raises=AssertionError, strict=True)
 def test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed(workflow):
     workflow.write('rule take:\n    output: touch("out")\n    shell: "cp -a theirs mine; rm theirs"\n')
     (workflow / "theirs").write_text("reads")
     workflow.cluster.run("pactfs", "chown", "carol", f"/{workflow.folder.name}/theirs")
     workflow.run()
     assert workflow.stat("mine")["owner"] == workflow.stat("out")["owner"]
+
+
+@open_bug("snakemake-copy-of-anothers-file-stays-theirs")
+def test_so_is_a_copy_of_anothers_folder(workflow):
+    workflow.write('rule take:\n    output: touch("out")\n    shell: "cp -a theirs mine; rm -r theirs"\n')
+    (workflow / "theirs").mkdir()
+    (workflow / "theirs/f").write_text("reads")
+    workflow.cluster.run("pactfs", "chown", "carol", f"/{workflow.folder.name}/theirs/f")
+    workflow.run()
+    assert workflow.stat("mine/f")["owner"] == workflow.stat("out")["owner"]
+
+
+def test_a_file_that_is_renamed_to_a_vacated_name_and_changed_keeps_its_group(workflow):
+    workflow.write('rule rotate:\n    output: touch("out")\n    shell: "mv cur prev; mv new cur; echo more >> cur"\n')
+    for name, group in ("cur", "lab"), ("new", "patients"):
+        (workflow / name).write_text(name)
+        workflow.cluster.run("pactfs", "chown", f":{group}", f"/{workflow.folder.name}/{name}")
+    workflow.run()
+    assert [workflow.stat(name)["group"] for name in ("prev", "cur")] == ["lab", "patients"]
+
+
+def run_beside_hard_links(workflow, steps, code=0):
+    """`a` and `a2` are one file, as are `b` and `b2`. `c` has one name."""
+    workflow.write(f'rule change:\n    output: touch("out")\n    shell: "{steps}"\n')
+    for name in "abc":
+        (workflow / name).write_text(name)
+    for name in "ab":
+        os.link(workflow / name, workflow / f"{name}2")
+    return workflow.run(code=code)
+
+
+@pytest.mark.parametrize(
+    ("steps", "text"),
+    [
+        ("mv a c; printf + >> c", "a+"),
+        ("cp -a c a", "c"),
+        ("cp -a b a", "b"),
+        ("cp -a c a; rm c", "c"),
+        ("mv c a", "a"),
+        ("ln -f b a", "a"),
+        ("ln -f a b; printf + >> b", "a+"),
+        ("rm a; cp -a b a", "a"),
+        pytest.param("printf + >> a; rm a", "a+", marks=open_bug("snakemake-write-by-a-removed-link-is-lost")),
+    ],
+)
+def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, steps, text):
+    run_beside_hard_links(workflow, steps)
+    assert (workflow / "a2").read_text() == text
+
+
+def test_a_job_fails_if_it_cannot_tell_which_hard_linked_file_was_changed(workflow):
+    assert "hard links" in run_beside_hard_links(workflow, "cp -a b a; rm b", code=1)
+    assert [(workflow / name).read_text() for name in ("a", "a2", "b")] == ["a", "a", "b"]

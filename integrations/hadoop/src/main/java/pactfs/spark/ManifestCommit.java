@@ -188,7 +188,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   /** Where a folder's files go: through its links, unless the commit removes those. */
   private String placeOf(String folder) {
     for (java.nio.file.Path above = java.nio.file.Path.of(folder); above != null; above = above.getParent()) {
-      if (isNew || overwritten.contains(above.toString())) {
+      if (overwritten.contains(above.toString())) {
         return folder;
       }
     }
