@@ -8,7 +8,7 @@ use pactfs_cluster::{Blueprint, ClusterShape};
 use pactfs_types::config::Layout;
 use serde_json::json;
 
-use crate::support::{Cluster, eventually, peak_memory_mib, random_bytes, small};
+use crate::support::{Cluster, base64, eventually, peak_memory_mib, random_bytes, small};
 
 /// Returns the most memory that `put`, `cat` or any datanode held.
 fn stream(block_bytes: u32, file_mib: u64) -> u64 {
@@ -131,4 +131,32 @@ async fn ranges_too_fragmented_for_one_answer_are_read_in_several() {
     for read in txn.read_many(&ranges).await.unwrap() {
         assert!(read.unwrap() == b"x\0".repeat(3000));
     }
+}
+
+#[test]
+fn a_commit_that_has_waited_past_its_timeout_still_renews_its_receipts() {
+    let cluster =
+        Cluster::stopped(ClusterShape { datanodes: 2, layout: Layout { copies: 2, ..small().layout }, ..small() });
+    cluster.sh("PACTFS_TRANSACTION_MEMORY=8MiB pactfs cluster up --dir cluster");
+    let mut older = cluster.batch();
+    older.ok(json!({"op": "begin", "txn": "a"}));
+    older.ok(json!({"op": "mkdir", "txn": "a", "path": "/large"}));
+    let mut younger = cluster.batch_with(&["--timeout", "10s"]);
+    younger.ok(json!({"op": "begin", "txn": "b"}));
+    (0..500).for_each(|n| _ = younger.ok(json!({"op": "create", "txn": "b", "path": format!("/{n}")})));
+    younger.ok(json!({"op": "write", "txn": "b", "path": "/0", "offset": 0, "data": base64(random_bytes(4 << 20))}));
+    younger.ok(json!({"op": "flush", "txn": "b"}));
+    cluster.kill("dn1").unwrap();
+    cluster.start("dn1").unwrap();
+    cluster.sh("pactfs admin wait-safe");
+    // The younger gives its memory up.
+    (0..15_000).for_each(|n| _ = older.ok(json!({"op": "create", "txn": "a", "path": format!("/large/{n}")})));
+    younger.send_line(br#"{"id": 0, "op": "commit", "txn": "b"}"#);
+    for _ in 0..60 {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        older.ok(json!({"op": "stat", "txn": "a", "path": "/large"}));
+    }
+    older.ok(json!({"op": "commit", "txn": "a"}));
+    let reply = younger.receive();
+    assert_eq!(reply["ok"], true, "{reply}");
 }

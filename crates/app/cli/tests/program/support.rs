@@ -110,7 +110,12 @@ impl Cluster {
     }
 
     pub fn batch(&self) -> Batch {
-        let mut process = self.command(["batch"]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        self.batch_with(&[])
+    }
+
+    pub fn batch_with(&self, flags: &[&str]) -> Batch {
+        let mut process =
+            self.command(["batch"]).args(flags).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         Batch { requests: process.stdin.take(), replies: BufReader::new(process.stdout.take().unwrap()), process }
     }
 }

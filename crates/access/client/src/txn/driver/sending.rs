@@ -110,7 +110,8 @@ impl Driver {
     async fn send_commit(&self, log: &mut RequestLog, mut steps: Vec<Step>) -> Result<(), ExecuteFailure> {
         let cluster = &self.cluster;
         self.blocks.flush_named().await.map_err(ExecuteFailure::GaveUp)?;
-        let (mut deadline, mut tries) = (cluster.deadline(), 0);
+        // The timeout runs only while copies are being made, and not while the coordinator has the commit wait.
+        let (mut patience, mut tries) = (cluster.deadline() - cluster.host.now(), 0);
         loop {
             let mut receipts = self.blocks.take_unsent_receipts();
             while receipts.len() > REQUEST_RECEIPTS_MAX {
@@ -125,16 +126,17 @@ impl Driver {
                 ExecuteReply::Open(_) | ExecuteReply::Unanswered(_) => {
                     return Err(ExecuteFailure::GaveUp(unexpected()));
                 }
-                ExecuteReply::NeedCopies(_) if cluster.is_past(deadline) => {
+                ExecuteReply::NeedCopies(_) if patience.is_zero() => {
                     let why = "too few datanodes are in service to hold two copies; `pactfs status` says more";
                     return Err(ExecuteFailure::GaveUp(Error::unavailable(why)));
                 }
                 ExecuteReply::NeedCopies(indexes) => {
+                    let began = cluster.host.now();
                     cluster.host.sleep(backoff::pause(&cluster.host, tries)).await;
                     tries += 1;
                     self.blocks.restore(indexes).await.map_err(ExecuteFailure::GaveUp)?;
-                    if tries <= UNTIMED_RESTORES_MAX {
-                        deadline = cluster.deadline();
+                    if tries > UNTIMED_RESTORES_MAX {
+                        patience = patience.saturating_sub(cluster.host.now() - began);
                     }
                 }
             }
