@@ -1,13 +1,21 @@
 //! Length-prefixed framing. A frame is the length of its body, a CRC-32 of that length and the body, and the body, which
 //! is one record. A frame with no body is a segment's *seal*.
 
-use pactfs_types::audit::AuditRecord;
+use pactfs_types::audit::{AuditEvent, AuditRecord};
 use pactfs_types::wire;
 
-const HEAD_BYTES: usize = 8;
+pub(crate) const HEAD_BYTES: usize = 8;
 
 pub(crate) fn encode(record: &AuditRecord) -> Vec<u8> {
     around(&wire::encode(record))
+}
+
+pub(crate) fn encode_all(records: &[AuditRecord]) -> Vec<u8> {
+    Vec::from_iter(records.iter().map(encode)).concat()
+}
+
+pub(crate) fn gap(at_ms: u64, until_ms: u64, reason: &str) -> AuditRecord {
+    AuditRecord { at_ms, event: AuditEvent::Gap { until_ms, reason: reason.to_owned() } }
 }
 
 pub(crate) fn seal() -> Vec<u8> {
@@ -39,4 +47,9 @@ pub(crate) fn take_record(bytes: &mut &[u8]) -> Option<AuditRecord> {
     let record = (head[4..] == checksum(*head.first_chunk()?, body)).then(|| wire::decode(body).ok())??;
     *bytes = rest;
     Some(record)
+}
+
+/// Takes all intact records off the start of `bytes`.
+pub(crate) fn take_records(bytes: &mut &[u8]) -> Vec<AuditRecord> {
+    std::iter::from_fn(|| take_record(bytes)).collect()
 }

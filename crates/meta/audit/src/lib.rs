@@ -7,9 +7,9 @@
 //! | what happened | how a search knows |
 //! |---|---|
 //! | the process ended, or a segment was damaged | that segment does not end with a seal |
-//! | old segments were dropped to keep the bound, or removed by hand | their numbers are missing |
+//! | segments were removed, by hand or from a full disk | their numbers are missing |
 //! | the disk was replaced | the log begins later than the filesystem |
-//! | the buffer overflowed, since the disk was full or slow | a record says so |
+//! | the log or its buffer was full | a record says whose records were thinned |
 //!
 //! Each of these parts imports only those below it:
 //!
@@ -18,6 +18,7 @@
 //! | `log` | the buffer, and the task that writes it |
 //! | `search` | reading a page, and finding the gaps |
 //! | `segments` | the files, and their bound |
+//! | `thinning` | which records go when not all fit |
 //! | `frame`, `repeats` | a record's bytes; telling what has been recorded lately |
 
 #![forbid(unsafe_code)]
@@ -27,5 +28,6 @@ mod log;
 mod repeats;
 mod search;
 mod segments;
+mod thinning;
 
 pub use log::AuditLog;

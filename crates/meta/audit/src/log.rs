@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::repeats::RecentRecords;
 use crate::segments::{LogSegments, bound_on};
-use crate::{frame, search};
+use crate::{frame, search, thinning};
 
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
 const TICK_EVERY_MS: u64 = 10_000;
@@ -25,14 +25,14 @@ pub struct AuditLog {
     bytes_max: u64,
     repeats: RecentRecords,
     buffer: Mutex<WriteBuffer>,
+    /// Held while the buffer's frames are away, being thinned.
+    thinning: Mutex<()>,
     writer: Arc<tokio::sync::Mutex<SegmentWriter>>,
 }
 
 #[derive(Default)]
 struct WriteBuffer {
     frames: Vec<u8>,
-    /// When the first record was dropped for want of room. So are all after it, until the frames are taken.
-    overflowed_ms: Option<u64>,
     taken_ms: u64,
     figures: Auditing,
 }
@@ -51,10 +51,10 @@ impl AuditLog {
     pub fn new(host: &Host, disk: Arc<dyn Disk>, bytes_max: u64) -> Self {
         let writer = SegmentWriter { disk, bytes_max, started_ms: now_ms(host), segments: None, unwritten: Vec::new() };
         let (repeats, writer) = (RecentRecords::new(host.random()), Arc::new(writer.into()));
-        Self { host: host.clone(), bytes_max, repeats, buffer: Mutex::default(), writer }
+        Self { host: host.clone(), bytes_max, repeats, buffer: Mutex::default(), thinning: Mutex::default(), writer }
     }
 
-    /// It never waits.
+    /// It never waits for the disk. Whoever overfills the buffer thins it.
     pub fn record(&self, actor: Actor, outcome: AuditOutcome, accesses: Vec<Access>) {
         if accesses.len() > RECORD_ACCESSES_MAX {
             let record = |some: &[Access]| self.record(actor.clone(), outcome.clone(), some.to_vec());
@@ -63,13 +63,34 @@ impl AuditLog {
         let (at_ms, count) = (now_ms(&self.host), accesses.len() as u64);
         let frame = frame::encode(&AuditRecord { at_ms, event: AuditEvent::Accesses { actor, outcome, accesses } });
         let mut buffer = self.buffer.lock();
-        if buffer.overflowed_ms.is_some() || buffer.frames.len() + frame.len() > BUFFER_BYTES_MAX {
-            buffer.overflowed_ms.get_or_insert(at_ms);
-            buffer.figures.dropped += count;
-        } else {
-            buffer.frames.extend_from_slice(&frame);
-            buffer.figures.recorded += count;
+        buffer.frames.extend_from_slice(&frame);
+        buffer.figures.recorded += count;
+        if buffer.frames.len() > BUFFER_BYTES_MAX {
+            drop(buffer);
+            self.thin_buffer();
         }
+    }
+
+    fn thin_buffer(&self) {
+        let (_thinning, mut buffer) = (self.thinning.lock(), self.buffer.lock());
+        if buffer.frames.len() <= BUFFER_BYTES_MAX {
+            return;
+        }
+        let mut frames = std::mem::take(&mut buffer.frames);
+        drop(buffer);
+        let (mut records, mut dropped) = (frame::take_records(&mut &frames[..]), 0);
+        while frames.len() > BUFFER_BYTES_MAX / 2 {
+            let users = thinning::heaviest(&thinning::bytes_by_user(&records));
+            if users.is_empty() {
+                break;
+            }
+            dropped += thinning::thin(&mut records, &users);
+            frames = frame::encode_all(&records);
+        }
+        let mut buffer = self.buffer.lock();
+        frames.append(&mut buffer.frames);
+        buffer.frames = frames;
+        buffer.figures.dropped += dropped;
     }
 
     /// Whether it was asked about `what` in this same minute. It may wrongly say no.
@@ -107,7 +128,7 @@ impl AuditLog {
             let segments = writer.segments.as_ref().ok_or_else(|| failure.unwrap_or(io::ErrorKind::NotFound.into()))?;
             let mut page = search::page(segments, &search, formatted_ms);
             if let Some(first) = frame::take_record(&mut &writer.unwritten[..]).filter(|_| page.next.is_none()) {
-                page.records.push(search::gap(
+                page.records.push(frame::gap(
                     first.at_ms,
                     now_ms,
                     "the namenode's disk has not taken these records yet",
@@ -121,6 +142,7 @@ impl AuditLog {
     async fn flush(&self) -> io::Result<()> {
         let (mut writer, now_ms) = (self.writer.clone().lock_owned().await, now_ms(&self.host));
         if writer.unwritten.is_empty() {
+            let _thinned = self.thinning.lock();
             writer.unwritten = self.buffer.lock().take(now_ms);
         }
         if writer.unwritten.is_empty() {
@@ -136,10 +158,6 @@ impl AuditLog {
 
 impl WriteBuffer {
     fn take(&mut self, now_ms: u64) -> Vec<u8> {
-        if let Some(at_ms) = self.overflowed_ms.take() {
-            let gap = search::gap(at_ms, now_ms, "the namenode's disk was full, or too slow for the records");
-            self.frames.extend(frame::encode(&gap));
-        }
         if self.frames.is_empty() && now_ms.abs_diff(self.taken_ms) >= TICK_EVERY_MS {
             self.frames = frame::encode(&AuditRecord { at_ms: now_ms, event: AuditEvent::Tick });
         }
@@ -151,14 +169,14 @@ impl WriteBuffer {
 }
 
 impl SegmentWriter {
-    /// Returns the log's size, and when its oldest segment was begun.
+    /// Returns the log's size, and since when it has dropped nothing for room.
     fn write(&mut self, now_ms: u64) -> io::Result<(u64, u64)> {
         let segments = match &mut self.segments {
             Some(segments) => segments,
             None => self.segments.insert(LogSegments::open(self.disk.clone(), self.bytes_max, self.started_ms)?),
         };
         segments.append(&mut self.unwritten, now_ms)?;
-        Ok((segments.bytes(), segments.all()[0].begun_ms))
+        Ok((segments.bytes(), segments.whole_since_ms()))
     }
 }
 

@@ -2,11 +2,10 @@
 
 use pactfs_types::audit::{AuditCursor, AuditEvent, AuditPage, AuditRecord, AuditSearch};
 
-use crate::frame;
-use crate::segments::LogSegments;
+use crate::frame::gap;
+use crate::segments::{Contents, LogSegments};
 
 const DROPPED: &str = "these records were dropped to keep the log within its size, or lost with a disk";
-const UNSEALED: &str = "the namenode stopped before it had written its last records, or they are damaged";
 
 /// The log is whole only if it reaches back to `formatted_ms`.
 pub(crate) fn page(segments: &LogSegments, search: &AuditSearch, formatted_ms: u64) -> AuditPage {
@@ -15,33 +14,15 @@ pub(crate) fn page(segments: &LogSegments, search: &AuditSearch, formatted_ms: u
         Some(segment) => AuditCursor { segment: segment.number, at_ms: segment.begun_ms },
         None => AuditCursor { segment: 0, at_ms: formatted_ms },
     });
-    let mut rest = all.iter().skip_while(|segment| segment.number < cursor.segment);
-    let (Some(segment), successor) = (rest.next(), rest.next()) else { return AuditPage::default() };
+    let place = all.partition_point(|segment| segment.number < cursor.segment);
+    let Some(segment) = all.get(place) else { return AuditPage::default() };
 
-    let mut records = Vec::new();
+    let Contents { mut records, last_ms, next } = segments.contents(place);
     if segment.number != cursor.segment || (segment.number == 0 && segment.begun_ms > cursor.at_ms) {
-        records.push(gap(cursor.at_ms.min(segment.begun_ms), segment.begun_ms, DROPPED));
-    }
-    let content = segments.read(segment).unwrap_or_default();
-    let (mut unread, mut at_ms) = (&content[..], segment.begun_ms);
-    while let Some(record) = frame::take_record(&mut unread) {
-        at_ms = record.at_ms;
-        records.push(record);
-    }
-    let is_cut_short = content.len() - unread.len() < segment.bytes as usize;
-    match successor {
-        Some(successor) if !unread.starts_with(&frame::seal()) => {
-            records.push(gap(at_ms, successor.begun_ms.max(at_ms), UNSEALED))
-        }
-        None if is_cut_short => records.push(gap(at_ms, u64::MAX, UNSEALED)),
-        _ => {}
+        records.insert(0, gap(cursor.at_ms.min(segment.begun_ms), segment.begun_ms, DROPPED));
     }
     records.retain_mut(|record| narrow(record, search));
-    AuditPage { records, next: successor.map(|_| AuditCursor { segment: segment.number + 1, at_ms }) }
-}
-
-pub(crate) fn gap(at_ms: u64, until_ms: u64, reason: &str) -> AuditRecord {
-    AuditRecord { at_ms, event: AuditEvent::Gap { until_ms, reason: reason.to_owned() } }
+    AuditPage { records, next: next.map(|segment| AuditCursor { segment, at_ms: last_ms }) }
 }
 
 /// Leaves in a record what the search asks for, and says whether that is anything.

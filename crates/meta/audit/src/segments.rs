@@ -1,15 +1,19 @@
-//! The log's files: numbered segments, of which the oldest are dropped to keep the whole within its bound.
+//! The log's files: numbered segments. To keep them within their bound, whoever has the most in them loses their oldest records.
 //!
 //! A segment is named by its number and the time when it was begun. A process begins one of its own, and seals it only
 //! when it goes on to the next. So after a crash nothing is repaired, and the missing seal marks the gap.
+//!
+//! A segment that has been [thinned](crate::thinning) is joined to the one before it if both fit in one. So the number of the
+//! segment that comes next follows its seal.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use pactfs_host::{Disk, File, PAGE_BYTES};
+use pactfs_types::audit::AuditRecord;
 
-use crate::frame;
+use crate::{frame, thinning};
 
 const FOLDER: &str = "audit";
 /// A search reads one for each page.
@@ -17,12 +21,24 @@ const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 const SEGMENTS_MIN: u64 = 16;
 /// Whatever its bound, the log takes at most this share of its disk, which the metadata needs more.
 const DISK_SHARE: u64 = 32;
+/// After a restart the segments are read so many at a time, since new records wait meanwhile.
+const SURVEYED_AT_ONCE: usize = 16;
+const UNSEALED: &str = "the namenode stopped before it had written its last records, or they are damaged";
 
-#[derive(Clone, Copy)]
 pub(crate) struct Segment {
     pub number: u64,
     pub begun_ms: u64,
     pub bytes: u64,
+    /// Known once it is closed, and has been read.
+    bytes_by_user: Option<BTreeMap<String, usize>>,
+}
+
+pub(crate) struct Contents {
+    /// They end with a gap if the segment is not whole.
+    pub records: Vec<AuditRecord>,
+    pub last_ms: u64,
+    /// The number that the next segment should have, unless this is the last.
+    pub next: Option<u64>,
 }
 
 impl Segment {
@@ -32,7 +48,7 @@ impl Segment {
 
     fn named(name: &str) -> Option<Self> {
         let (number, begun_ms) = name.split_once('-')?;
-        Some(Self { number: number.parse().ok()?, begun_ms: begun_ms.parse().ok()?, bytes: 0 })
+        Some(Self { number: number.parse().ok()?, begun_ms: begun_ms.parse().ok()?, bytes: 0, bytes_by_user: None })
     }
 }
 
@@ -43,6 +59,7 @@ pub(crate) struct LogSegments {
     all: VecDeque<Segment>,
     /// The last of them, which this process has begun.
     open: Arc<dyn File>,
+    thinned_until_ms: u64,
 }
 
 impl LogSegments {
@@ -58,7 +75,7 @@ impl LogSegments {
             .collect::<io::Result<_>>()?;
         let bytes_max = disk.space().map_or(bytes_max, |space| bound_on(space.total_bytes, bytes_max));
         let open = begin_segment(&*disk, &mut all, started_ms)?;
-        Ok(Self { disk, bytes_max, all, open })
+        Ok(Self { disk, bytes_max, all, open, thinned_until_ms: 0 })
     }
 
     pub fn all(&self) -> &VecDeque<Segment> {
@@ -69,7 +86,36 @@ impl LogSegments {
         self.all.iter().map(|segment| segment.bytes.next_multiple_of(PAGE_BYTES as u64)).sum()
     }
 
-    pub fn read(&self, segment: &Segment) -> io::Result<Vec<u8>> {
+    /// Since when no record has been dropped for room.
+    pub fn whole_since_ms(&self) -> u64 {
+        self.all[0].begun_ms.max(self.thinned_until_ms)
+    }
+
+    pub fn contents(&self, place: usize) -> Contents {
+        let (segment, successor) = (&self.all[place], self.all.get(place + 1));
+        let content = self.read(segment).unwrap_or_default();
+        let mut unread = &content[..];
+        let mut records = frame::take_records(&mut unread);
+        let last_ms = records.last().map_or(segment.begun_ms, |record| record.at_ms);
+        let is_cut_short = content.len() - unread.len() < segment.bytes as usize;
+        let after_seal = unread.strip_prefix(&frame::seal()[..]);
+        match successor {
+            Some(successor) if after_seal.is_none() => {
+                records.push(frame::gap(last_ms, successor.begun_ms.max(last_ms), UNSEALED))
+            }
+            None if is_cut_short => records.push(frame::gap(last_ms, u64::MAX, UNSEALED)),
+            _ => {}
+        }
+        let is_named = |number: u64| after_seal == Some(&number.to_le_bytes());
+        let next = successor.map(|it| if is_named(it.number) { it.number } else { segment.number + 1 });
+        Contents { records, last_ms, next }
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        (self.bytes_max / SEGMENTS_MIN).min(SEGMENT_BYTES_MAX)
+    }
+
+    fn read(&self, segment: &Segment) -> io::Result<Vec<u8>> {
         let mut content = vec![0; segment.bytes as usize];
         self.disk.open(&segment.name())?.read_at(0, &mut content)?;
         Ok(content)
@@ -78,7 +124,7 @@ impl LogSegments {
     /// Makes whole `frames` durable, and takes them off. After a failure the next call writes the rest to the same place
     /// again, so a disk that is full for a while loses nothing.
     pub fn append(&mut self, frames: &mut Vec<u8>, now_ms: u64) -> io::Result<()> {
-        let segment_bytes = (self.bytes_max / SEGMENTS_MIN).min(SEGMENT_BYTES_MAX);
+        let segment_bytes = self.segment_bytes();
         while !frames.is_empty() {
             if self.last().bytes > segment_bytes {
                 self.rotate(now_ms)?;
@@ -96,8 +142,8 @@ impl LogSegments {
         Ok(())
     }
 
-    fn last(&self) -> Segment {
-        *self.all.back().expect("one is open")
+    fn last(&self) -> &Segment {
+        self.all.back().expect("one is open")
     }
 
     /// The successor comes first, so that whenever we crash the last segment has no seal.
@@ -110,12 +156,73 @@ impl LogSegments {
     }
 
     fn trim(&mut self) -> io::Result<()> {
-        while self.all.len() > 1 && self.bytes() > self.bytes_max {
-            match self.disk.remove(&self.all[0].name()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => self.all.pop_front(),
-            };
+        let unsurveyed = (0..self.all.len() - 1).filter(|&place| self.all[place].bytes_by_user.is_none());
+        for place in Vec::from_iter(unsurveyed.take(SURVEYED_AT_ONCE)) {
+            self.survey(place, &self.contents(place).records);
         }
+        while self.all.len() > 1 && self.bytes() > self.bytes_max {
+            // Thinning takes room, which a full disk lacks.
+            if !self.thin().unwrap_or(false) {
+                self.remove(0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self, place: usize, records: &[AuditRecord]) {
+        self.all[place].bytes_by_user = Some(thinning::bytes_by_user(records));
+        self.thinned_until_ms = self.thinned_until_ms.max(thinning::thinned_until_ms(records));
+    }
+
+    /// Those who have the most, and the oldest segment in which the first of them has half as much as is usual for them.
+    fn choose_to_thin(&self) -> Option<(Vec<String>, usize)> {
+        let mut totals = BTreeMap::<String, usize>::new();
+        for (user, bytes) in self.all.iter().filter_map(|segment| segment.bytes_by_user.as_ref()).flatten() {
+            *totals.entry(user.clone()).or_default() += bytes;
+        }
+        let users = thinning::heaviest(&totals);
+        let first = users.first()?;
+        let bytes_in = |segment: &Segment| segment.bytes_by_user.as_ref()?.get(first).copied();
+        let usual = totals[first] / self.all.iter().filter_map(bytes_in).count();
+        let place = self.all.iter().position(|segment| bytes_in(segment) >= Some(usual / 2))?;
+        Some((users, place))
+    }
+
+    /// Returns whether that has made the log smaller.
+    fn thin(&mut self) -> io::Result<bool> {
+        let Some((users, place)) = self.choose_to_thin() else { return Ok(false) };
+        let Contents { mut records, next, .. } = self.contents(place);
+        thinning::thin(&mut records, &users);
+        let ending = [frame::seal(), next.expect("it is closed").to_le_bytes().into()].concat();
+        let bytes = (frame::encode_all(&records).len() + ending.len()) as u64;
+        if bytes >= self.all[place].bytes {
+            return Ok(false);
+        }
+        let mut home = place;
+        if place > 0 && self.all[place - 1].bytes + bytes <= self.segment_bytes() {
+            let earlier = self.contents(place - 1);
+            if earlier.next == Some(self.all[place].number) {
+                (home, records) = (place - 1, [earlier.records, records].concat());
+            }
+        }
+        let (draft, content) = (format!("{FOLDER}/thinned"), [frame::encode_all(&records), ending].concat());
+        let file = self.disk.create(&draft)?;
+        file.write_at(0, &content).and_then(|()| file.sync()).inspect_err(|_| _ = self.disk.remove(&draft))?;
+        // In this order a crash leaves a gap, and no record twice.
+        if home < place {
+            self.remove(place)?;
+        }
+        self.disk.rename(&draft, &self.all[home].name())?;
+        self.all[home].bytes = content.len() as u64;
+        self.survey(home, &records);
+        self.disk.sync_folder(FOLDER).map(|()| true)
+    }
+
+    fn remove(&mut self, place: usize) -> io::Result<()> {
+        match self.disk.remove(&self.all[place].name()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => self.all.remove(place),
+        };
         Ok(())
     }
 }
@@ -126,7 +233,8 @@ pub fn bound_on(disk_bytes: u64, bytes_max: u64) -> u64 {
 }
 
 fn begin_segment(disk: &dyn Disk, all: &mut VecDeque<Segment>, begun_ms: u64) -> io::Result<Arc<dyn File>> {
-    let segment = Segment { number: all.back().map_or(0, |last| last.number + 1), begun_ms, bytes: 0 };
+    let segment =
+        Segment { number: all.back().map_or(0, |last| last.number + 1), begun_ms, bytes: 0, bytes_by_user: None };
     let file = disk.create(&segment.name())?;
     disk.sync_folder(FOLDER).inspect_err(|_| _ = disk.remove(&segment.name()))?;
     all.push_back(segment);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pactfs_audit::AuditLog;
 use pactfs_host::{Host, LocalDisk};
-use pactfs_types::audit::{Access, Actor, AuditAction, AuditEvent, AuditOutcome, AuditSearch};
+use pactfs_types::audit::{Access, Actor, AuditAction, AuditEvent, AuditOutcome, AuditRecord, AuditSearch};
 
 const BYTES_MAX: u64 = 64 << 10;
 /// For a filesystem that is younger than its log.
@@ -16,19 +16,28 @@ fn start(folder: &Path) -> AuditLog {
 }
 
 fn read(log: &AuditLog, path: impl Into<String>) {
+    read_as(log, "ada", path);
+}
+
+fn read_as(log: &AuditLog, user: &str, path: impl Into<String>) {
     let access = Access { path: Some(path.into()), ..Access::new(AuditAction::Read) };
-    log.record(Actor::default(), AuditOutcome::Done, vec![access]);
+    log.record(Actor { user: user.into(), ..Actor::default() }, AuditOutcome::Done, vec![access]);
 }
 
 /// The paths that were read, and "gap" for each gap.
 async fn all(log: &AuditLog, formatted_ms: u64) -> Vec<String> {
+    let line = |record: AuditRecord| match record.event {
+        AuditEvent::Accesses { mut accesses, .. } => accesses.remove(0).path.unwrap(),
+        _ => "gap".to_owned(),
+    };
+    records(log, formatted_ms).await.into_iter().map(line).collect()
+}
+
+async fn records(log: &AuditLog, formatted_ms: u64) -> Vec<AuditRecord> {
     let (mut found, mut search) = (Vec::new(), Some(AuditSearch::default()));
     while let Some(this) = search {
         let page = log.search(this.clone(), formatted_ms).await.unwrap();
-        found.extend(page.records.into_iter().map(|record| match record.event {
-            AuditEvent::Accesses { mut accesses, .. } => accesses.remove(0).path.unwrap(),
-            _ => "gap".to_owned(),
-        }));
+        found.extend(page.records);
         search = page.next.map(|next| AuditSearch { resume: Some(next), ..this });
     }
     found
@@ -61,15 +70,71 @@ async fn the_oldest_records_go_to_keep_the_bound_and_tampering_shows() {
     let paths = Vec::from_iter((0..5000).map(|number| format!("/{number}")));
     paths.iter().for_each(|path| read(&log, path));
     let kept = all(&log, LATER).await;
-    assert!(kept[0] == "gap" && kept.len() > 500 && paths.ends_with(&kept[1..]), "{kept:?}");
+    assert!(kept.ends_with(&paths[4500..]), "{kept:?}");
+    let places =
+        Vec::from_iter(kept.iter().filter(|line| *line != "gap").map(|line| line[1..].parse::<u32>().unwrap()));
+    assert!(places.is_sorted_by(|earlier, later| earlier < later), "{kept:?}");
+    assert_eq!(kept.iter().zip(&paths).find(|(line, path)| line != path).unwrap().0, "gap");
     let files = segments(folder.path());
     assert!(files.iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() <= BYTES_MAX);
 
-    let mut damaged = std::fs::read(&files[1]).unwrap();
-    damaged[100] ^= 1;
-    std::fs::write(&files[1], damaged).unwrap();
-    std::fs::remove_file(&files[3]).unwrap();
-    assert_eq!(all(&log, LATER).await.iter().filter(|line| *line == "gap").count(), 3);
+    let [.., damaged, _, removed, _] = &files[..] else { panic!("{files:?}") };
+    let mut content = std::fs::read(damaged).unwrap();
+    content[100] ^= 1;
+    std::fs::write(damaged, content).unwrap();
+    std::fs::remove_file(removed).unwrap();
+    let gaps = |lines: &[String]| lines.iter().filter(|line| *line == "gap").count();
+    assert_eq!(gaps(&all(&log, LATER).await), gaps(&kept) + 2);
+}
+
+#[tokio::test]
+async fn each_record_that_goes_lies_within_a_gap() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, mut made) = (start(folder.path()), Vec::new());
+    let now_ms = || Host::current().wall_clock().as_millis() as u64;
+    for round in 0..300 {
+        let began_ms = now_ms();
+        let paths = Vec::from_iter((0..30).map(|nth| format!("/{}/{round}/{nth}", nth % 4)));
+        paths.iter().zip(["ada", "ada", "bob", "ada", "eve"].iter().cycle()).for_each(|(it, by)| read_as(&log, by, it));
+        made.push((began_ms, now_ms(), paths));
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        if round % 100 == 50 {
+            all(&log, LATER).await;
+            drop(log);
+            log = start(folder.path());
+        }
+    }
+    let (kept, records) = (all(&log, LATER).await, records(&log, LATER).await);
+    assert!(kept.len() < 3000);
+    for (began_ms, ended_ms, paths) in made {
+        let is_in_gap = records.iter().any(
+            |it| matches!(it.event, AuditEvent::Gap { until_ms, .. } if it.at_ms <= ended_ms && began_ms <= until_ms),
+        );
+        assert!(is_in_gap || paths.iter().all(|path| kept.contains(path)), "{paths:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_flood_displaces_neither_others_records_nor_what_else_its_user_did() {
+    let long = "x".repeat(4000);
+    // The last also overflows the buffer.
+    let floods: [&dyn Fn(u32) -> String; 3] =
+        [&|_| "/home/bob/one".into(), &|nth| format!("/home/bob/{nth}"), &|nth| format!("/home/bob/{nth}/{long}")];
+    for flood in floods {
+        let folder = tempfile::tempdir().unwrap();
+        let log = AuditLog::new(&Host::current(), Arc::new(LocalDisk::claim(folder.path(), "test").unwrap()), 1 << 20);
+        let adas = Vec::from_iter((0..2000).map(|nth| format!("/home/ada/{nth}")));
+        adas.iter().for_each(|path| read(&log, path));
+        for secret in ["/home/ada/before", "/patients/during"] {
+            read_as(&log, "bob", secret);
+            (0..20_000).for_each(|nth| read_as(&log, "bob", flood(nth)));
+        }
+        let kept = all(&log, LATER).await;
+        assert!(kept.starts_with(&adas));
+        for line in ["/home/ada/before", "/patients/during", "gap"] {
+            assert!(kept.iter().any(|it| it == line), "{line}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -58,7 +58,7 @@ pub enum ServeCommand {
         /// Where to listen for other namenodes and arbiters [default: the port after --listen's]
         #[arg(long, value_name = "ADDR")]
         peer_listen: Option<String>,
-        /// The most that its audit log may take, and at most a 32nd of the disk. Then the oldest records are dropped [default: 1GiB]
+        /// The most that its audit log may take, and at most a 32nd of the disk. Then whoever has the most records loses their oldest [default: 1GiB]
         #[arg(long, value_name = "SIZE", env = "PACTFS_AUDIT_SIZE", value_parser = units::parse_size)]
         audit_size: Option<u64>,
         /// The memory for open transactions. Beyond it they wait for one another [default: a quarter of the machine's]

@@ -73,3 +73,14 @@ fn a_file_that_is_fetched_through_a_held_folder_is_recorded_by_its_own_path() {
     hers.dedup();
     assert_eq!(hers, [format!("read {deep}")]);
 }
+
+#[test]
+fn a_refusal_through_a_link_is_found_under_the_folder_that_refused() {
+    let cluster = Cluster::new();
+    cluster.add_user("eve", "guests");
+    cluster
+        .sh("echo ACGT | pactfs put - /patients/p1; pactfs chmod 700 /patients; pactfs ln -s /patients/p1 /harmless");
+    cluster.try_sh("pactfs --cluster eve.toml cat /harmless").failed(1, "eve");
+    let lines = cluster.sh("pactfs audit --user eve --path /patients");
+    assert!(lines.contains("refused") && lines.contains("/patients/p1"), "{lines}");
+}

@@ -185,8 +185,14 @@ impl Transaction {
                 }
                 self.spend(names.len() / NAMES_SPELT_PER_ROW)?;
             }
-            self.require(&place.folder, SEARCH, path)?;
-            self.require_still(place.folder_id(), SEARCH, path)?;
+            let allowed = self.require(&place.folder, SEARCH, path);
+            if let Err(refusal) = allowed.and_then(|()| self.require_still(place.folder_id(), SEARCH, path)) {
+                if let Some(folders) = &place.detour {
+                    let passed = folders[..place.ancestors.len() - 1].iter();
+                    self.trace.note_detour(path, passed.chain([&name]).chain(names.iter().rev()));
+                }
+                return Err(refusal);
+            }
             self.parents.searched(place.folder_id());
             if name == ".." {
                 let depth = place.ancestors.len() - 1;
