@@ -7,7 +7,7 @@
 //! no room. But if it may have some, a commit waits for it before it is refused.
 //!
 //! A removal of what a pin still sees frees nothing, and takes room for the old versions. It may use half of the reserve,
-//! which leaves the rest for deleting the snapshot.
+//! which leaves the rest for deleting the snapshot. Taking removed trees apart stops sooner, so that it leaves room to remove more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,20 +67,27 @@ struct Measured {
 #[derive(Default)]
 struct Upkeep {
     room_bytes: i64,
-    /// For removals that free nothing. It is no more than `room_bytes`.
+    /// For removals that free nothing.
     pinned_room_bytes: i64,
     /// For when no pin sees what is taken apart, which then frees as much as it takes.
     unpinned_room_bytes: i64,
     /// For each round, the batch before it and what it may take. No measurement shows that until it is flushed.
     unflushed: Vec<(Position, i64)>,
+    /// Those of them that are removals which free nothing.
+    unflushed_pinned: Vec<(Position, i64)>,
 }
 
 impl Upkeep {
     fn take(&mut self, bytes: i64, applied: Position) {
         self.room_bytes -= bytes;
-        self.pinned_room_bytes -= bytes;
         self.unpinned_room_bytes -= bytes;
         self.unflushed.push((applied, bytes));
+    }
+
+    fn take_for_removal(&mut self, bytes: i64, applied: Position) {
+        self.take(bytes, applied);
+        self.pinned_room_bytes -= bytes;
+        self.unflushed_pinned.push((applied, bytes));
     }
 
     /// Takes as many rows as `room_bytes` allows, up to `rows_max`.
@@ -93,10 +100,13 @@ impl Upkeep {
     }
 
     fn note_room(&mut self, measured: impl Fn(fn(&Room) -> i64) -> i64, flushed: Position) {
-        self.unflushed.retain(|&(before, _)| before >= flushed);
-        let unflushed_bytes: i64 = self.unflushed.iter().map(|(_, bytes)| bytes).sum();
+        let [unflushed_bytes, unflushed_pinned_bytes] =
+            [&mut self.unflushed, &mut self.unflushed_pinned].map(|taken| {
+                taken.retain(|&(before, _)| before >= flushed);
+                taken.iter().map(|(_, bytes)| bytes).sum::<i64>()
+            });
         self.room_bytes = measured(|room| room.upkeep_bytes) - unflushed_bytes;
-        self.pinned_room_bytes = measured(|room| room.pinned_bytes) - unflushed_bytes;
+        self.pinned_room_bytes = measured(|room| room.pinned_bytes) - unflushed_pinned_bytes;
         self.unpinned_room_bytes = measured(|room| room.unpinned_bytes) - unflushed_bytes;
     }
 }
@@ -124,7 +134,7 @@ impl DiskReserve {
                 room_bytes: UNLIMITED,
                 pinned_room_bytes: UNLIMITED,
                 unpinned_room_bytes: UNLIMITED,
-                unflushed: Vec::new(),
+                ..Upkeep::default()
             }),
             measured: Default::default(),
         }
@@ -144,7 +154,7 @@ impl DiskReserve {
     pub fn charge(&self, transaction: &Transaction, pins: &Pins) -> Result<(), Error> {
         let pinned_bytes = self.need(transaction, pins)?;
         if pinned_bytes > 0 {
-            self.upkeep.lock().take(pinned_bytes, self.store.applied());
+            self.upkeep.lock().take_for_removal(pinned_bytes, self.store.applied());
         }
         self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
         Ok(())
@@ -254,9 +264,9 @@ impl DiskReserve {
             // The database never shrinks, but uses again what removals have freed within it. That may be in scraps too
             // small to use, and is of no use to the log, so some of the reserve must be truly free.
             let usable = free + store.reusable_bytes() as i64 - unflushed;
-            let (growth_bytes, upkeep_bytes) = ((usable - reserve).min(free - reserve / 4), usable - reserve / 2);
+            let (growth_bytes, upkeep_bytes) = ((usable - reserve).min(free - reserve / 4), usable - reserve * 5 / 8);
             let (pinned_bytes, unpinned_bytes) =
-                (upkeep_bytes.min(free - reserve / 8), (free - unflushed - LOG_BYTES) / 2);
+                ((usable - reserve / 2).min(free - reserve / 8), (free - unflushed - LOG_BYTES) / 2);
             // Even reads make the audit log grow, so it would use up the reserve unless its room were kept too.
             let growth_bytes = growth_bytes - audit_log.bytes_to_come(space.total_bytes) as i64;
             Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes })

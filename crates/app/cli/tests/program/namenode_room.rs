@@ -53,6 +53,18 @@ async fn removals_that_a_snapshot_makes_useless_leave_room_to_delete_it() {
 }
 
 #[tokio::test]
+async fn taking_pinned_trees_apart_leaves_room_to_remove_more() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("mkdir seed; touch seed/{1..4000}; pactfs put -r seed /junk/0");
+    cluster.sh("for n in {1..11}; do pactfs cp -r /junk/0 /junk/$n; done; pactfs snapshot create nightly");
+    add_junk(cluster, 0).await;
+    leave_free(cluster, "nn?", 22);
+    await_refusal(cluster);
+    // The pause lets each tree be taken apart, as far as the room allows.
+    cluster.sh("for n in {0..11}; do pactfs rm -r /junk/$n; sleep 0.3; done");
+}
+
+#[tokio::test]
 async fn a_truncation_may_set_its_time_within_the_reserve() {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
     let eve = connect(cluster, "eve");
