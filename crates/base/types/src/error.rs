@@ -25,6 +25,7 @@ const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for 
                                           would take room: delete or end that first";
 const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
 const REVOKED: &str = "has been revoked; an administrator must issue a new one";
+const UNCOUNTED: &str = "a folder's quota cannot be checked until a large tree has been counted; try again shortly";
 const OVER_QUOTA: &str = "quota exceeded: ";
 
 impl Error {
@@ -79,6 +80,14 @@ impl Error {
 
     pub fn is_over_quota(&self) -> bool {
         self.kind == ErrorKind::NoSpace && self.message.contains(OVER_QUOTA)
+    }
+
+    pub fn uncounted() -> Self {
+        Self::unavailable(UNCOUNTED)
+    }
+
+    pub fn is_uncounted(&self) -> bool {
+        self.kind == ErrorKind::Unavailable && self.message == UNCOUNTED
     }
 
     pub fn lost(txn: impl Display, conflict: Conflict) -> Self {

@@ -90,16 +90,20 @@ impl Draft {
         let keeps_tombstones = !self.named_snapshots.is_empty() || !pins.made.is_empty();
 
         let bytes_max = self.bytes() + COMMIT_BYTES_MAX.saturating_sub(charges.bytes());
-        self.try_change(|draft| {
-            let mut totals = Totalling::default();
+        let mut totals = Totalling::default();
+        let applied = self.try_change(|draft| {
             if draft.may_have_totals {
                 draft.count_departures(&mut totals, transaction.rows(&merge));
             }
             draft.turn_fates(transaction, keeps_tombstones);
             draft.apply(transaction, &merge, &files, &blocks);
-            draft.total_within_quotas(totals, transaction, &files)?;
+            draft.total_within_quotas(&mut totals, transaction, &files)?;
             if draft.bytes() <= bytes_max { Ok(()) } else { Err(Error::no_space(too_large(transaction.id()))) }
-        })?;
+        });
+        if applied.as_ref().is_err_and(Error::is_uncounted) {
+            self.awaited_trees = self.left_uncounted(&totals, transaction.rows(&merge));
+        }
+        applied?;
         self.charge(charges);
         let quotas = transaction.writes.rows.rows.range(Key::new(Table::Quota).all());
         quotas.for_each(|(key, _)| self.note_quota_changed(&subject_of(key)));
@@ -155,7 +159,7 @@ impl Draft {
     /// Brings folders' totals up to date with a transaction that has just been applied.
     fn total_within_quotas(
         &mut self,
-        mut totals: Totalling,
+        totals: &mut Totalling,
         transaction: &Transaction,
         files: &BTreeMap<InodeId, FileChange<'_>>,
     ) -> Result<()> {
@@ -169,11 +173,11 @@ impl Draft {
                 totals.resize(self.view(), file, growth);
             }
         }
-        self.count_arrivals(&mut totals);
-        self.count_on(&mut totals, rows.len() + self.thresholds.counted_names_max);
-        self.carry_up(&mut totals, self.thresholds.climbed_folders_max);
+        self.count_arrivals(totals);
+        self.count_on(totals, rows.len() + self.thresholds.counted_names_max);
+        self.carry_up(totals, self.thresholds.climbed_folders_max);
         totals.check_quotas(self.view())?;
-        self.finish_totalling(totals);
+        self.finish_totalling(std::mem::take(totals));
         Ok(())
     }
 

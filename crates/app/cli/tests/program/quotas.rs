@@ -98,3 +98,13 @@ fn a_folders_quota_binds_commands_and_the_publication_of_a_job() {
     assert_eq!(cluster.json("du /project")["bytes"], 1292);
     assert_eq!(cluster.sh("pactfs du --json /project"), cluster.sh("pactfs run -- pactfs du --json /project"));
 }
+
+#[test]
+fn a_large_tree_is_judged_whole_when_it_moves_below_a_quota() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir seed; touch seed/{1..5000}; pactfs put -r seed /tree/0; pactfs mkdir /small /large
+        for n in {1..5}; do pactfs cp -r /tree/0 /tree/$n; done; pactfs cp -r /tree /twin
+        pactfs quota set --folder /small --files 25000; pactfs quota set --folder /large --files 35000");
+    cluster.try_sh("pactfs mv /tree /small/tree").failed(1, "would get 30007 more");
+    cluster.sh("pactfs mv /twin /large/tree");
+}

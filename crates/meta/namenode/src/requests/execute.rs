@@ -49,6 +49,8 @@ enum Decision {
     NeedCopies(Vec<u32>),
     /// The namenodes have no room for it, and its client will wait. It is still open.
     NoRoom,
+    /// A folder's quota cannot be checked until a count has ended. It is still open.
+    Uncounted,
     /// An earlier request ended it, with this outcome if that is still known.
     EndedBefore(Option<Outcome>),
 }
@@ -290,6 +292,10 @@ impl Coordinator {
                 progress.waiting_commit = Some(steps);
                 Ok(Executed::NoRoom)
             }
+            Decision::Uncounted => {
+                progress.waiting_commit = Some(steps);
+                Ok(Executed::PutOff)
+            }
             Decision::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
         }
     }
@@ -313,7 +319,8 @@ impl Coordinator {
         }
         let transaction = progress.transaction.as_ref().expect("its steps have run");
         let fenced = run_folder.as_ref().and_then(|folder| check_run_lasts(draft.view(), folder).err());
-        let committed = match fenced.as_ref().or_else(|| results.iter().find_map(|result| result.as_ref().err())) {
+        let failed = results.iter().find_map(|result| result.as_ref().err()).or(transaction.failed_copy());
+        let committed = match fenced.as_ref().or(failed) {
             Some(failure) => Err(failure.clone()),
             None if !transaction.has_writes() => Ok(()),
             None => {
@@ -333,6 +340,10 @@ impl Coordinator {
         };
         if *waits_for_room && committed.as_ref().is_err_and(Error::is_namenodes_full) {
             return Some(Decision::NoRoom);
+        }
+        if committed.as_ref().is_err_and(Error::is_uncounted) {
+            draft.count_awaited_trees();
+            return Some(Decision::Uncounted);
         }
         if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
             if may_lose {

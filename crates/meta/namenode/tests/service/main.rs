@@ -168,6 +168,16 @@ async fn a_users_open_transactions_are_limited_over_all_sessions() {
     one.begin(4, vec![], false).await.unwrap();
 }
 
+/// A commit that lacked copies is replayed as a request that does not commit, and its snapshot may have gone by then.
+#[tokio::test]
+async fn a_copy_from_a_snapshot_that_fails_in_a_replay_bars_the_commit() {
+    let namenodes = Namenodes::start(|_| ());
+    let ada = namenodes.session(Role::User, "ada").await;
+    let copy = Op::CloneAt { snapshot: "deleted".into(), from: path("/tree"), to: path("/copy"), recursive: true };
+    let Ok(Executed::Open { grant, .. }) = ada.begin(0, vec![copy], false).await else { panic!("it is not open") };
+    assert_eq!(ada.execute(0, Start::Granted(grant), vec![], true).await.unwrap_err(), ErrorKind::NotFound);
+}
+
 /// A clone of a few bytes makes the coordinator hold megabytes, for as long as its transaction stays open.
 #[tokio::test]
 async fn so_is_the_memory_that_they_hold() {

@@ -104,6 +104,7 @@ impl Sequencer {
             format,
             tally,
             may_have_totals,
+            awaited_trees: Vec::new(),
             layers: vec![Overlay::new(applied.next())],
             forgotten: Vec::new(),
             last_forgot: applied,
@@ -206,6 +207,7 @@ pub struct Draft {
     pub(crate) tally: Tally,
     /// Until a folder has totals, no change looks for any.
     pub(crate) may_have_totals: bool,
+    pub(crate) awaited_trees: Vec<InodeId>,
     balances: Balances,
     pub(crate) now_ns: i64,
     pub thresholds: Thresholds,

@@ -6,7 +6,8 @@
 //! So moving or removing a counted tree of any size changes one row for each folder above it.
 //!
 //! A folder's names become counted in order, behind a cursor. A commit counts what it brings, up to a bound, and deferred
-//! work does the rest. The cursor is in the row of the sums, so a failover keeps both or neither.
+//! work does the rest. The cursor is in the row of the sums, so a failover keeps both or neither. A commit that cannot be judged
+//! without names that are not yet counted waits for that count.
 //!
 //! A change is first added to the folders that it touches, and then carried up from each once, however many names it has. So it
 //! costs its names plus its depth. Renames can nest folders without limit, so that climb is bounded too. What is left is
@@ -25,7 +26,7 @@ use pactfs_types::{Error, Format, InodeId, Result};
 use crate::rows::key::Key;
 use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, carry_key, counted_key};
 use crate::rows::view::{ReadView, decode};
-use crate::rows::{DirEntry, add};
+use crate::rows::{DirEntry, Inode, add};
 use crate::sequencer::Draft;
 
 /// One change's effect on totals, which are written at its end.
@@ -120,8 +121,12 @@ impl Totalling {
         }
     }
 
-    /// Only growth is refused, and a folder's first count is none. A tree that is not yet counted may be any size, so a
-    /// full folder takes none.
+    /// Whether this change has given `folder` totals, and has not counted all below it.
+    pub fn leaves_uncounted(&self, folder: InodeId) -> bool {
+        matches!(self.trees.get(&folder), Some((None, Some(after))) if after.sums.unfinished > 0)
+    }
+
+    /// Only growth is refused, and a folder's first count is none. Fails with [`Error::uncounted`] if there is no telling yet.
     pub fn check_quotas(&self, view: ReadView<'_>) -> Result<()> {
         if self.carries.values().any(|carry| carry.bytes > 0 || carry.names > 0) {
             return Err(Error::no_space(
@@ -129,6 +134,7 @@ impl Totalling {
                  deep below a quota. Nothing was changed. Move it up, or split the work into several transactions.",
             ));
         }
+        let mut is_undecided = false;
         for (&folder, rows) in &self.trees {
             let (Some(before), Some(after)) = rows else { continue };
             let Some(FolderQuota { quota, set_at }) = view.get(&FolderQuota::key(folder)) else { continue };
@@ -140,22 +146,21 @@ impl Totalling {
             let files = ("files", quota.files, old.files.into(), new.files.into());
             for (unit, limit, old, new) in [("bytes", quota.bytes, old.bytes, new.bytes), files] {
                 if let Some(most) = limit.most().filter(|&most| new > old && new > most.into()) {
+                    // What seems to be growth may have come from names that are not counted yet.
+                    if before.sums.unfinished > 0 {
+                        is_undecided = true;
+                        continue;
+                    }
                     return Err(Error::over_quota(format!(
                         "{} may hold {most} {unit}, has {old}, and would get {} more. Nothing was changed.",
                         which(),
                         new - old
                     )));
                 }
-                let has_more_to_count = after.sums.unfinished > before.sums.unfinished;
-                if let Some(most) = limit.most().filter(|&most| has_more_to_count && new >= most.into()) {
-                    return Err(Error::over_quota(format!(
-                        "{} may hold {most} {unit}, has {old}, and would get a large tree. Nothing was changed.",
-                        which()
-                    )));
-                }
+                is_undecided |= limit.most().is_some() && after.sums.unfinished > before.sums.unfinished;
             }
         }
-        Ok(())
+        if is_undecided { Err(Error::uncounted()) } else { Ok(()) }
     }
 }
 
@@ -201,6 +206,27 @@ impl Draft {
         for (folder, entry) in std::mem::take(&mut totals.arrivals) {
             self.count_name(totals, folder, entry, 1);
         }
+    }
+
+    /// The folders that `rows` would have moved, and whose trees `abandoned` could not count at once.
+    pub(crate) fn left_uncounted(
+        &self,
+        abandoned: &Totalling,
+        rows: impl Iterator<Item = (Key, Option<RowValue>)>,
+    ) -> Vec<InodeId> {
+        let named = rows.filter(|(key, _)| DirEntry::folder(key).is_some()).filter_map(|(_, value)| value);
+        let named = named.map(|value| decode::<DirEntry>(&value).inode);
+        named.filter(|&it| abandoned.leaves_uncounted(it) && self.view().row(&Inode::key(it)).is_some()).collect()
+    }
+
+    /// Call this when a commit has failed with [`Error::uncounted`]. It begins to count the trees that the commit would
+    /// have moved, where they are.
+    pub fn count_awaited_trees(&mut self) {
+        let mut totals = Totalling::default();
+        for folder in std::mem::take(&mut self.awaited_trees) {
+            totals.begin(self.view(), folder);
+        }
+        self.finish_totalling(totals);
     }
 
     /// `change` is 1 for a name that becomes counted, and -1 for one that goes.

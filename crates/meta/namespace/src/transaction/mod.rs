@@ -81,6 +81,7 @@ pub struct Transaction {
     now_ns: i64,
     inodes_made: u32,
     only_frees: bool,
+    failed_copy: Option<Box<Error>>,
     /// The file that is as good as open, because the running step has expected or overwritten it.
     expected: Option<InodeId>,
     /// What the running step may still spend, or `None` once it has asked for more.
@@ -128,6 +129,7 @@ impl Transaction {
             now_ns,
             inodes_made: 0,
             only_frees: true,
+            failed_copy: None,
             expected: None,
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,

@@ -57,6 +57,12 @@ impl Transaction {
             self.held.undo_step();
             self.trace.undo_step();
         }
+        if let Err(error) = &result
+            && self.work_left.is_some()
+            && step.iter().any(|op| matches!(op, Op::CloneAt { .. } | Op::CloneRangeAt { .. }))
+        {
+            self.failed_copy = Some(Box::new(error.clone()));
+        }
         // A step that is to run again will find its names already looked up, so what it noted of them must stay.
         if result.is_err() && self.work_left.is_some() {
             self.parents.undo_from(InodeId { txn: self.id, index: inodes_made.saturating_add(FIRST_INODE_INDEX) });
@@ -67,6 +73,12 @@ impl Transaction {
             None => self.inodes_made = inodes_made,
         }
         self.work_left.map(|_| result)
+    }
+
+    /// Why a step that copies from a named snapshot failed, which bars the commit. That snapshot can be deleted, so the step
+    /// may have succeeded at first, and have failed only in a replay, whose results nobody sees.
+    pub fn failed_copy(&self) -> Option<&Error> {
+        self.failed_copy.as_deref()
     }
 
     /// Nobody hears the error, which only ends the step.

@@ -42,7 +42,9 @@ fn each_step_of_totalling_a_deep_tree_is_bounded_and_no_wrong_total_is_told() {
         script.play(&format!("now folder-quotas => /q:{total}"));
     };
     nest(&mut script, 40, 10);
-    script.play("now mkdir /q \n now folder-quota /q 1000 1000 \n now mv /top /q/top");
+    script.play("now mkdir /q \n now folder-quota /q 1000 1000 \n now mv /top /q/top => unavailable");
+    settle(&mut script, "0:0");
+    script.play("now mv /top /q/top");
     settle(&mut script, "3:401");
     script.play("now append /shortcut d => no_space \n now truncate /shortcut 1");
     settle(&mut script, "1:401");

@@ -95,16 +95,37 @@ fn an_upgraded_tree_is_counted_in_the_background_across_failovers() {
     script.play("now du /q => 10 4 3 \n now append /q/b/y 4 => no_space");
 }
 
-#[test]
-fn a_tree_that_is_too_large_to_count_at_once_can_fill_a_folder_but_cannot_enter_a_full_one() {
-    let mut script = Script::in_format(Format(4));
-    script.fs.thresholds = Thresholds::LEAST;
-    script.play("now mkdirs /q; mkdirs /one \n now folder-quota /q 10 1000");
-    (0..20).for_each(|number| _ = script.play(&format!("now mkdirs /one/empty-{number}")));
-    script.play("now put /one/last 12345678901 \n now cp-r /one /two \n now mv /one /q/one");
+fn finish_counts(script: &mut Script) {
     while script.fs.draft().has_deferred_work() {
         script.fs.draft().do_deferred_work(1);
         script.fs.decide_all();
     }
-    script.play("now du /q => 11 1 22 \n now mv /two /q/two => no_space \n now mv /q/one /q/renamed; mkdirs /q/empty");
+}
+
+/// `/one` has 11 bytes, after more names than a commit counts.
+fn with_a_large_tree() -> Script {
+    let mut script = Script::in_format(Format(4));
+    script.fs.thresholds = Thresholds::LEAST;
+    (0..20).for_each(|number| _ = script.play(&format!("now mkdirs /one/empty-{number}")));
+    script.play("now put /one/last 12345678901");
+    script
+}
+
+#[test]
+fn a_tree_that_is_too_large_to_count_at_once_is_counted_before_it_moves_in() {
+    let mut script = with_a_large_tree();
+    script.play("now mkdirs /q \n now folder-quota /q 20 1000 \n now cp-r /one /two");
+    script.play("now mkdirs /q/new; mv /one /q/new/one => unavailable \n now mv /two /q/two => unavailable");
+    finish_counts(&mut script);
+    script.play("now mkdirs /q/new; mv /one /q/new/one \n now mv /two /q/two => no_space \n now du /q => 11 1 23");
+}
+
+#[test]
+fn a_rename_within_a_full_folder_waits_for_its_count() {
+    let mut script = with_a_large_tree();
+    script.play("now put /one/a 123 \n now folder-quota /one 1 1000");
+    script.fs.draft().do_deferred_work(3);
+    script.play("now mv /one/last /one/0 => unavailable");
+    finish_counts(&mut script);
+    script.play("now mv /one/last /one/0 \n now append /one/0 2 => no_space");
 }

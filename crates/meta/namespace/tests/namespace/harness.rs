@@ -198,6 +198,7 @@ impl Filesystem {
         let before = self.draft().bytes();
         let result = self.draft().commit(txn, &blocks);
         assert!(result.is_ok() || self.draft().bytes() == before, "a commit that failed left writes");
+        self.draft().count_awaited_trees();
         result
     }
 

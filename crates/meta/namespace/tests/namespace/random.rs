@@ -263,6 +263,8 @@ impl World {
         *(if committed.is_ok() { &mut self.tally.adopted } else { &mut self.tally.abandoned }) += u32::from(is_staging);
         if self.is_limited && committed.as_ref().is_err_and(|error| error.is_over_quota()) {
             self.tally.over_quota += 1;
+        } else if self.is_limited && committed.as_ref().is_err_and(|error| error.is_uncounted()) {
+            assert!(self.fs.draft().has_deferred_work(), "it waits for no count");
         } else if let Err(error) = committed {
             assert!(error.kind == ErrorKind::Conflict && txn.has_writes(), "{error}");
             self.tally.conflicts += 1;
