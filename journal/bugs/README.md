@@ -195,7 +195,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
 | [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Two mounts both grant a `flock` on a folder (open) |
-| [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree takes a folder past its quota (open) |
+| [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree took a folder past its quota |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
 | [follower-reads-a-log-that-never-was](follower-reads-a-log-that-never-was.md) | A reader got a log that never was |
@@ -247,7 +247,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-log-jams-a-wal-database](full-log-jams-a-wal-database.md) | A log that could not commit jammed a WAL database |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
-| [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's job makes a removal fail (open) |
+| [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's job makes the removal of many files by name fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
 | [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
@@ -452,6 +452,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [paused-mount-loses-open-files-bytes](paused-mount-loses-open-files-bytes.md) | A paused mount loses the bytes of open files that have gone (open) |
 | [paused-worker-loses-its-attempts](paused-worker-loses-its-attempts.md) | A worker that was silent for 26 s lost all its attempts |
 | [pieces-of-saved-runs-fill-a-worker](pieces-of-saved-runs-fill-a-worker.md) | A reduce kept 32 KiB for each tiny piece that it had read of a saved run |
+| [pinned-trees-use-up-the-room-for-removals](pinned-trees-use-up-the-room-for-removals.md) | On full namenodes, taking one tree apart left no room to remove the next |
 | [pool-forked-in-block-never-writes](pool-forked-in-block-never-writes.md) | A pool that forked its workers inside a block could never use pactfs again |
 | [pool-tasks-outlive-failed-transaction](pool-tasks-outlive-failed-transaction.md) | A pool's remaining tasks committed after their transaction had failed |
 | [presence-lock-fails-record-locks](presence-lock-fails-record-locks.md) | A lock that marked a file as in use failed its record locks |
@@ -536,7 +537,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [removed-working-folder-conflicts-with-root](removed-working-folder-conflicts-with-root.md) | A `stat` of a removed working folder conflicted with any new name in `/` |
 | [removing-another-link-fails-writer](removing-another-link-fails-writer.md) | A writer lost its writes when another client removed a different link of its file |
 | [rename-just-after-commit-fails-reader](rename-just-after-commit-fails-reader.md) | A reader got `ESTALE` if its file was renamed just after its own mount's commit |
-| [rename-refused-while-folder-is-counted](rename-refused-while-folder-is-counted.md) | A rename within a folder is refused while its new quota is being counted (open) |
+| [rename-refused-while-folder-is-counted](rename-refused-while-folder-is-counted.md) | A rename within a folder was refused while its new quota was being counted |
 | [renamed-then-moved-file-is-lost](renamed-then-moved-file-is-lost.md) | A failed job lost a file that a task had renamed, and then moved into its `outputs` |
 | [renaming-above-a-mount-loses-stores-under-a-lock](renaming-above-a-mount-loses-stores-under-a-lock.md) | A mount that was moved or detached lost stores under a lock |
 | [renaming-over-snapshots-replaces-them](renaming-over-snapshots-replaces-them.md) | A rename could replace `.snapshots` |
@@ -553,6 +554,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
+| [replayed-copy-from-a-deleted-snapshot-commits-nothing](replayed-copy-from-a-deleted-snapshot-commits-nothing.md) | A copy from a snapshot could be confirmed though it had copied nothing |
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
 | [restart-forgets-known-rot](restart-forgets-known-rot.md) | After a restart, `wait-safe` passed a copy that `fsck` had found corrupt |
 | [restart-lets-unread-copies-displace-good-ones](restart-lets-unread-copies-displace-good-ones.md) | A datanode that restarts while it reads what it brought back has good copies deleted for unread ones |
@@ -780,9 +782,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
 | [user-exhausts-a-node](user-exhausts-a-node.md) | One user can fill the disks past his quota, or exhaust a node's memory (open) |
-| [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user can push everybody's records out of the audit log (open) |
+| [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
-| [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory uses up its timeout (open) |
+| [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory used up its timeout |
 | [wait-safe-misses-paused-writers-block](wait-safe-misses-paused-writers-block.md) | `wait-safe` and `drain` missed the block of a paused writer |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |
 | [wait-safe-passes-half-repaired-block](wait-safe-passes-half-repaired-block.md) | `wait-safe` passed a block that had regained only one of the copies that it lacked |

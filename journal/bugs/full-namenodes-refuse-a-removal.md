@@ -1,11 +1,10 @@
-# On full namenodes, somebody else's job makes a removal fail (open)
+# On full namenodes, somebody else's job makes the removal of many files by name fail (open)
 
-**Showed.** A user filled namenodes of 48 MiB, while another user's job ran that used none of her files. She then removed her folders one by one, and about the fifteenth `rm -r` was refused.
-Tried again each second, two passed after 4 and 5 s, and the next was still refused after 12. In two runs on 64 MiB, one `rm -r` of the whole tree then passed within ten tries. With the job cancelled, nothing was refused.
+**Showed.** A user filled namenodes of 48 MiB, while another user's job ran that used none of her files. Removing her links of 4 KiB by name, 128 at a time, was then refused. With the job cancelled it was not.
 
 **Cause.** A job pins the whole filesystem. Removing what is pinned takes room, and is refused once half of the reserve is gone.
 
-**Fix.** None has been tried.
+**Fix.** [Removing whole trees](pinned-trees-use-up-the-room-for-removals.md) is mended. No reserve of a fixed size can take the removal of every pinned name. That would need one that grows with the rows, which has not been tried.
 
 **Test.** [A script](../../bugs/open/full-namenodes-refuse-a-removal).
 

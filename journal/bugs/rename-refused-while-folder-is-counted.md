@@ -1,11 +1,13 @@
-# A rename within a folder is refused while its new quota is being counted (open)
+# A rename within a folder was refused while its new quota was being counted
 
 **Showed.** A folder of 300,000 files was given a quota that it had already passed. During the count, ten of ten renames within it failed with "quota exceeded". After the count none did.
 
-**Cause.** By reading, `count_departures` takes nothing off for a name that is not counted yet, but the name is added where it arrives. That passes for growth.
+**Cause.** `count_departures` takes nothing off for a name that is not counted yet, but the name is added where it arrives. That passed for growth.
 
-**Fix.** None has been tried.
+**Fix.** A commit that cannot be judged without names that are not yet counted is put off until they are. The same rule [judges a large tree whole](folder-quota-can-be-passed.md).
 
-**Test.** [A script](../../bugs/open/rename-refused-while-folder-is-counted).
+**Cost.** True growth of such a folder is refused only when its count has ended.
+
+**Test.** `a_rename_within_a_full_folder_waits_for_its_count`.
 
 **Found by.** An independent test of transactions.
