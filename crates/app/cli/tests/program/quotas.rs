@@ -105,6 +105,6 @@ fn a_large_tree_is_judged_whole_when_it_moves_below_a_quota() {
     cluster.sh("mkdir seed; touch seed/{1..5000}; pactfs put -r seed /tree/0; pactfs mkdir /small /large
         for n in {1..5}; do pactfs cp -r /tree/0 /tree/$n; done; pactfs cp -r /tree /twin
         pactfs quota set --folder /small --files 25000; pactfs quota set --folder /large --files 35000");
-    cluster.try_sh("pactfs mv /tree /small/tree").failed(1, "would get 30007 more");
+    cluster.try_sh("pactfs mv /tree /small/tree").failed(1, "may hold 25000 files");
     cluster.sh("pactfs mv /twin /large/tree");
 }
