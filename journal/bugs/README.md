@@ -39,7 +39,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
 | [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exported its folder ran again and again |
 | [backup-has-neither-input-nor-output-of-a-job](backup-has-neither-input-nor-output-of-a-job.md) | A point had neither the input nor the output of a job |
-| [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaks the whole segment (open) |
+| [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaked the whole segment |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
 | [batch-ignores-misspelt-field](batch-ignores-misspelt-field.md) | A `batch` request with a misspelt `txn` committed by itself |
 | [batch-reorders-one-transaction](batch-reorders-one-transaction.md) | `batch` ran the requests of a joined transaction in any order |
@@ -50,7 +50,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
-| [briefly-full-namenodes-shed-the-snapshots](briefly-full-namenodes-shed-the-snapshots.md) | Briefly full namenodes shed the scheduled snapshots (open) |
+| [briefly-full-namenodes-shed-the-snapshots](briefly-full-namenodes-shed-the-snapshots.md) | Briefly full namenodes shed the scheduled snapshots |
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
@@ -682,7 +682,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snapshot-shows-later-times](snapshot-shows-later-times.md) | A snapshot showed each file's present time |
 | [snapshot-that-holds-no-room-is-shed-first](snapshot-that-holds-no-room-is-shed-first.md) | A snapshot that held no room was shed first |
 | [snapshots-are-shed-for-a-readers-bytes](snapshots-are-shed-for-a-readers-bytes.md) | Scheduled snapshots were shed for bytes that a reader kept |
-| [snapshots-are-shed-for-compressed-bytes](snapshots-are-shed-for-compressed-bytes.md) | Scheduled snapshots are shed for bytes that compress to nothing (open) |
+| [snapshots-are-shed-for-compressed-bytes](snapshots-are-shed-for-compressed-bytes.md) | Scheduled snapshots were shed for bytes that compress to nothing |
 | [snapshots-are-shed-for-no-gain](snapshots-are-shed-for-no-gain.md) | Scheduled snapshots were shed for bytes that another snapshot kept |
 | [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |

@@ -95,6 +95,9 @@ pub struct Vitals {
     /// It is `None` only from an older program.
     #[serde(with = "crate::format::Since::<4>")]
     pub scrub_age: Option<Duration>,
+    /// It has segments whose tables it cannot read, and so cannot say which copies are in them.
+    #[serde(with = "crate::format::Since::<6>")]
+    pub has_unreadable_segments: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +173,9 @@ pub struct News {
     /// Of each [`CodingOrder`] that it has in hand, or has just ended.
     #[serde(with = "crate::format::Since::<4>")]
     pub coding: Vec<CodingNews>,
+    /// The copies of the last [`Orders::measure`], each with the bytes of disk that it takes. That is 0 for one that is not there.
+    #[serde(with = "crate::format::Since::<6>")]
+    pub measured: Vec<(CopyId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +231,12 @@ pub struct Orders {
     /// Each is given once. If a report is not heard, both sides give up all that are running.
     #[serde(with = "crate::format::Since::<4>")]
     pub coding: Vec<CodingOrder>,
+    /// Ordered again until they are in [`News::measured`].
+    #[serde(with = "crate::format::Since::<6>")]
+    pub measure: Vec<CopyId>,
+    /// No block needs what may be in [its unreadable segments](Vitals::has_unreadable_segments), so it is to remove them.
+    #[serde(with = "crate::format::Since::<6>")]
+    pub discard_unreadable: bool,
 }
 
 impl Orders {
@@ -249,6 +261,8 @@ impl Orders {
             is_leaving: false,
             abandon: Vec::new(),
             coding: Vec::new(),
+            measure: Vec::new(),
+            discard_unreadable: false,
         }
     }
 }

@@ -490,6 +490,9 @@ pub struct Room {
     pub pinned_bytes: i64,
     /// Before taking removed trees apart must wait even though no pin sees them.
     pub unpinned_bytes: i64,
+    /// The most that `growth_bytes` could become if rows were freed. The store gives no room back to the disk.
+    #[serde(with = "crate::format::Since::<6>")]
+    pub growth_bytes_max: i64,
 }
 
 /// What reading the namenodes' disks showed.

@@ -31,6 +31,7 @@ pub struct NewsOutbox {
     fetched: BTreeSet<CopyId>,
     unfetched: BTreeSet<BlockId>,
     checked: Option<Checked>,
+    measured: Vec<(CopyId, u64)>,
     /// How orders about fragments have ended.
     pub coding: Vec<CodingNews>,
     pub probed: Option<Probe>,
@@ -68,6 +69,7 @@ impl NewsOutbox {
             fetched: BTreeSet::new(),
             unfetched: BTreeSet::new(),
             checked: None,
+            measured: Vec::new(),
             coding: Vec::new(),
             probed: None,
         }
@@ -108,6 +110,7 @@ impl NewsOutbox {
             left_behind: first_items(self.store.uploads_left_behind().iter().map(|(block, _)| block)),
             unfinished,
             coding: self.coding.clone(),
+            measured: self.measured.clone(),
         }
     }
 
@@ -131,6 +134,7 @@ impl NewsOutbox {
         remove_all(&mut self.unfetched, &news.unfetched);
         self.coding.retain(|ended| !news.coding.contains(ended));
         self.checked.take_if(|checked| news.checked == Some(*checked));
+        self.measured = orders.measure.iter().map(|&copy| (copy, self.store.footprint(copy))).collect();
 
         for (stored, verdict) in news.stored.iter().zip(&orders.verdicts) {
             self.new.remove(&stored.copy);

@@ -12,7 +12,7 @@ use futures::future::join;
 use pactfs_host::{Disk, Host, Task};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::block_manager::{
-    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict,
+    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict, Vitals,
 };
 use pactfs_types::coding::{CodingNews, CodingOrder, CodingProgress};
 use pactfs_types::coordinator::{Request, Response};
@@ -158,7 +158,7 @@ impl Reporting {
             uncompressed_bytes: usage.uncompressed_bytes,
             free_bytes: usage.free_bytes,
             load: usage.load,
-            vitals,
+            vitals: Vitals { has_unreadable_segments: node.store.has_unreadable_segments(), ..vitals },
             news: news.clone(),
         };
         let request = match &node.custody {
@@ -220,6 +220,9 @@ impl Reporting {
         self.node.store.set_leaving(orders.is_leaving);
         self.node.store.abandon_uploads_of(&orders.revoked);
         self.node.store.abandon_uploads(&orders.abandon);
+        if orders.discard_unreadable {
+            self.node.store.discard_unreadable_segments();
+        }
         // Before the verdicts, since its list may have been read before they were reached.
         if let Some(check) = orders.check.take() {
             self.start_check(check);

@@ -138,6 +138,7 @@ impl VitalsMeter {
             is_read_only,
             has_unfinished_copies,
             scrub_age: Some(scrub_age),
+            ..Vitals::default()
         }
     }
 

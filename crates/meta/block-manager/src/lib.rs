@@ -31,10 +31,11 @@
 //! | `fetches`, `copier` | the copies that are being made, and the ordering of more |
 //! | `uncommitted`, `streams`, `watches` | the blocks of open transactions, so that those are repaired too; those still being written; who waits for their ends |
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
-//! | `inventory`, `census` | comparing disks with rows; the figures of `pactfs status` |
+//! | `inventory`, `census`, `measuring` | comparing disks with rows; the figures of `pactfs status`; the disk that blocks take |
 //! | `news`, `reports` | the dialogue with each datanode |
 //! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction`, `conversion` | the background passes |
 //! | `fsck`, `losses`, `forgetting`, `keepers`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
+//! | `unreadable` | letting datanodes remove the segments that they cannot read |
 
 mod admin;
 mod bad_copies;
@@ -56,6 +57,7 @@ mod keepers;
 mod levelling;
 mod losses;
 mod maintenance;
+mod measuring;
 mod news;
 mod pass;
 mod placement;
@@ -76,9 +78,11 @@ mod takeovers;
 mod topology;
 mod transactions;
 mod uncommitted;
+mod unreadable;
 mod verdicts;
 mod watches;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_host::{Host, Task};
@@ -115,6 +119,7 @@ use crate::keepers::KeeperFinder;
 use crate::levelling::Leveller;
 use crate::losses::LossFinder;
 use crate::maintenance::Maintainer;
+use crate::measuring::Measurer;
 use crate::news::NewsHandler;
 use crate::placement::PlacementRequest;
 use crate::rebalance::Rebalancer;
@@ -133,6 +138,7 @@ use crate::sweep::Sweeper;
 pub use crate::takeovers::{broke_after, record_leap};
 use crate::transactions::Transactions;
 use crate::uncommitted::OpenBlocks;
+use crate::unreadable::SegmentDiscarder;
 use crate::verdicts::Reclaimer;
 use crate::watches::Watches;
 
@@ -168,7 +174,8 @@ pub struct BlockManager {
     converter: Arc<Converter>,
     reports: Arc<Reports>,
     admin: Arc<Admin>,
-    _passes: [Task; 11],
+    measurer: Arc<Measurer>,
+    _passes: [Task; 12],
 }
 
 impl BlockManager {
@@ -198,7 +205,8 @@ impl BlockManager {
         let maintainer = Maintainer::load(&context, &registry, &bad_copies, &copier, &open_blocks, &streams);
         let narrow = registry.read().narrow_blocks();
         let reclaimer = part!(Reclaimer: context, registry, bad_copies, transactions, lister, copier);
-        let news = part!(NewsHandler: context, registry, bad_copies, transactions, planner, lister, copier, reclaimer, inventories, open_blocks, streams, watches);
+        let measurer = Measurer::new(&context);
+        let news = part!(NewsHandler: context, registry, bad_copies, transactions, planner, lister, copier, reclaimer, inventories, open_blocks, streams, watches, measurer);
         let reports = Reports::new(&context, &registry, &copier, &inventories, &watches, &rollbacks, &news);
         let checker = Checker::new(&context, &registry, &bad_copies, &inventories);
         let forgetter = Forgetter::new(&context, &registry, &bad_copies, &open_blocks, &streams, &reclaimer);
@@ -225,6 +233,7 @@ impl BlockManager {
             ),
             host.spawn(census.clone().run()),
             host.spawn(converter.clone().run()),
+            host.spawn(part!(SegmentDiscarder: context, registry, rollbacks, reports, surveyor).run()),
         ];
         Self {
             context,
@@ -239,6 +248,7 @@ impl BlockManager {
             converter,
             reports,
             admin,
+            measurer,
             _passes,
         }
     }
@@ -385,6 +395,15 @@ impl BlockManager {
 
     pub fn space(&self) -> pactfs_types::block_manager::Space {
         self.admin.space()
+    }
+
+    /// The disk that each block's pieces take, at least. It asks the datanodes, which takes a few heartbeats.
+    pub async fn disk_bytes(&self, blocks: Vec<BlockId>) -> BTreeMap<BlockId, u64> {
+        self.measurer.measure(blocks).await
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.context.layout
     }
 
     /// Whether most datanodes' reports are late. That tells of this machine or its network rather than of them.

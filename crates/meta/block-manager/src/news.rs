@@ -15,6 +15,7 @@ use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::inventory::Inventories;
+use crate::measuring::Measurer;
 use crate::registry::Registry;
 use crate::streams::Streams;
 use crate::transactions::Transactions;
@@ -35,6 +36,7 @@ pub struct NewsHandler {
     pub open_blocks: Arc<OpenBlocks>,
     pub streams: Arc<Streams>,
     pub watches: Arc<Watches>,
+    pub measurer: Arc<Measurer>,
 }
 
 impl NewsHandler {
@@ -59,6 +61,7 @@ impl NewsHandler {
         let open = news.stored.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Verdict::Open);
         self.note_open(name, incarnation, open.map(|(&stored, _)| stored).collect());
         self.streams.note(name, &news);
+        self.measurer.note(name, &news.measured);
         self.inventories.note_corrupt(name, &news.corrupt);
         self.copier.note_news(name, &news);
         self.hear_of_coding(name, &news).await?;

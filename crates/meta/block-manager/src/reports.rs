@@ -73,6 +73,8 @@ pub struct Reports {
     rollbacks: Arc<RollbackGuard>,
     news: Arc<NewsHandler>,
     states: Mutex<BTreeMap<NodeName, Arc<tokio::sync::Mutex<ReportState>>>>,
+    /// The processes that are to be told to discard their unreadable segments. A later one may have found others.
+    discarding: Mutex<BTreeMap<NodeName, Incarnation>>,
 }
 
 impl Reports {
@@ -94,7 +96,13 @@ impl Reports {
             rollbacks: rollbacks.clone(),
             news: news.clone(),
             states: Mutex::default(),
+            discarding: Mutex::default(),
         })
+    }
+
+    /// Each is told once. One that misses it goes on asking.
+    pub fn allow_discarding(&self, processes: Vec<(NodeName, Incarnation)>) {
+        self.discarding.lock().extend(processes);
     }
 
     pub async fn answer(
@@ -158,6 +166,7 @@ impl Reports {
         orders.abandon.extend(
             news.left_behind.iter().take(ITEMS_MAX).filter(|block| self.news.transactions.has_ended(block.txn)),
         );
+        orders.discard_unreadable = self.discarding.lock().remove(&name) == Some(incarnation);
         self.rollbacks.guard_orders(&news.stored, &mut orders);
         Ok(Orders { is_rolled_back, ..orders })
     }
@@ -183,7 +192,7 @@ impl Reports {
         let location_bytes = at.addr.len() + at.host.len() + at.rack.len();
         if lists
             .iter()
-            .chain([&report.news.unfinished.len(), &report.news.coding.len()])
+            .chain([&report.news.unfinished.len(), &report.news.coding.len(), &report.news.measured.len()])
             .any(|&items| items > ITEMS_MAX)
             || location_bytes > LOCATION_BYTES_MAX
         {
@@ -295,6 +304,7 @@ impl Reports {
             coding,
             check,
             probe,
+            measure: self.news.measurer.orders(name),
             is_leaving: !self.registry.read().is(name, |it| it.stays() && !it.is_in_maintenance()),
             ..self.no_orders(dialogue)
         }

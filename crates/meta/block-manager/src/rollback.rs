@@ -227,6 +227,7 @@ impl RollbackGuard {
         }
         orders.delete.clear();
         orders.abandon.clear();
+        orders.discard_unreadable = false;
         for (stored, verdict) in stored.iter().zip(&mut orders.verdicts).filter(|(_, it)| **it == Verdict::Delete) {
             *verdict = Verdict::Open;
             // It is to ask again in its next report, unless an administrator is awaited.

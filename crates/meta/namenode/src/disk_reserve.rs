@@ -52,6 +52,8 @@ pub(crate) struct DiskReserve {
     charged_max: AtomicI64,
     /// Whether there could be room, if those that are silent or no members were to take part.
     may_find_room: AtomicBool,
+    /// Whether there would be, if enough rows were freed.
+    can_free_room: AtomicBool,
     upkeep: Mutex<Upkeep>,
     /// Held during a measurement.
     measured: tokio::sync::Mutex<Measured>,
@@ -130,6 +132,7 @@ impl DiskReserve {
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
             may_find_room: AtomicBool::new(false),
+            can_free_room: AtomicBool::new(false),
             upkeep: Mutex::new(Upkeep {
                 room_bytes: UNLIMITED,
                 pinned_room_bytes: UNLIMITED,
@@ -191,9 +194,12 @@ impl DiskReserve {
         self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
     }
 
-    /// Whether the reserve has been reached, and no namenode that is silent or no member could change that.
-    pub fn is_surely_short(&self) -> bool {
-        self.is_short_of(0) && !self.may_find_room.load(Ordering::Relaxed)
+    /// The fewest bytes of rows that must be freed to get out of the reserve. `None` if it has not been reached, if a namenode
+    /// that is silent or no member could bring room, or if no rows would be enough, as when something else has filled the disks.
+    pub fn row_bytes_to_free(&self) -> Option<u64> {
+        let lacking = self.charged.load(Ordering::Relaxed) - self.charged_max.load(Ordering::Relaxed);
+        let is_the_way_out = self.can_free_room.load(Ordering::Relaxed) && !self.may_find_room.load(Ordering::Relaxed);
+        (lacking > 0 && is_the_way_out).then_some((lacking / DISK_BYTES_PER_BYTE) as u64)
     }
 
     /// For rows that are written whatever room there is.
@@ -251,6 +257,7 @@ impl DiskReserve {
         let growth_bytes = known(|room| room.growth_bytes);
         let hoped = second_best(rooms.iter().map(|(_, room)| room.map_or(UNLIMITED, |room| room.growth_bytes)));
         self.may_find_room.store(hoped > growth_bytes.max(0), Ordering::Relaxed);
+        self.can_free_room.store(known(|room| room.growth_bytes_max) > 0, Ordering::Relaxed);
         self.charged_max.store(charged + growth_bytes, Ordering::Relaxed);
         self.upkeep.lock().note_room(known, flushed);
     }
@@ -268,8 +275,9 @@ impl DiskReserve {
             let (pinned_bytes, unpinned_bytes) =
                 ((usable - reserve / 2).min(free - reserve / 8), (free - unflushed - LOG_BYTES) / 2);
             // Even reads make the audit log grow, so it would use up the reserve unless its room were kept too.
-            let growth_bytes = growth_bytes - audit_log.bytes_to_come(space.total_bytes) as i64;
-            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes })
+            let audit_bytes = audit_log.bytes_to_come(space.total_bytes) as i64;
+            let (growth_bytes, growth_bytes_max) = (growth_bytes - audit_bytes, free - reserve / 4 - audit_bytes);
+            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes, growth_bytes_max })
         };
         self.host.blocking(measure).await
     }

@@ -1,19 +1,12 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use pactfs_store::Store;
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::schedules::{Schedules, scheduled_name};
 use pactfs_types::{Format, Position};
 
 use crate::rows::key::{Key, Table};
-use crate::rows::snapshot::Snapshot;
 use crate::rows::view::ReadView;
 use crate::sequencer::{Draft, ROOT_OWNER};
-
-const PAGE: usize = 4096;
 
 pub(crate) fn schedules_key() -> Key {
     Key::new(Table::Setting).with(1_u8)
@@ -35,48 +28,6 @@ impl ReadView<'_> {
 
 fn is_scheduled(pin: &NamedSnapshot, schedules: &Schedules) -> bool {
     pin.schedule.as_ref().is_some_and(|name| schedules.by_name.contains_key(name))
-}
-
-/// The position of the snapshot to shed, if over so many `bytes` are kept by no `pins` but scheduled snapshots other than the
-/// newest. It is the oldest that shows half of an even share of those bytes.
-///
-/// It reads every superseded version.
-pub fn worth_shedding(
-    store: &Store,
-    mut pins: BTreeMap<Position, usize>,
-    narrow: &[Arc<Snapshot>],
-    bytes: u64,
-) -> Option<Position> {
-    let (view, end) = (ReadView::newest(store), store.applied());
-    let mut shown = BTreeMap::new();
-    for pin in view.scheduled_snapshots().iter().rev().skip(1) {
-        shown.insert(pin.position, 0);
-        pins.entry(pin.position).and_modify(|count| *count = count.saturating_sub(1));
-    }
-    pins.retain(|_, count| *count > 0);
-    let (mut versions, mut partly_freed, mut freed) = (store.superseded(None, end, PAGE), BTreeMap::new(), 0);
-    while let Some(last) = versions.last() {
-        for version in &versions {
-            let life = version.from..version.until;
-            let would_go = shown.range(life.clone()).next().is_some() && pins.range(life.clone()).next().is_none();
-            let Some(id) = ReadView::block_of(version).filter(|_| would_go) else { continue };
-            if narrow.iter().any(|pin| life.contains(&pin.position()) && pin.needs_row(&version.key)) {
-                continue;
-            }
-            let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
-            let (references, lives) = partly_freed.remove(&id).unwrap_or((0, life.clone()));
-            let lives = lives.start.min(life.start)..lives.end.max(life.end);
-            if references + 1 < block.superseded_references() {
-                partly_freed.insert(id, (references + 1, lives));
-            } else {
-                freed += u64::from(block.bytes);
-                shown.range_mut(lives).for_each(|(_, shown)| *shown += u64::from(block.bytes));
-            }
-        }
-        versions = store.superseded(Some((last.until, &last.key)), end, PAGE);
-    }
-    let share = freed.checked_div(2 * shown.len() as u64).filter(|_| freed > bytes)?;
-    shown.into_iter().find(|(_, shown)| *shown > share).map(|(position, _)| position)
 }
 
 impl Draft {

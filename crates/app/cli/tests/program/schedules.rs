@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use pactfs_cluster::ClusterShape;
 use pactfs_types::config::Layout;
+use pactfs_types::op::USER_NOTE_BYTES_MAX;
 use serde_json::json;
 
-use crate::last_copy::await_advice;
+use crate::last_copy::{await_advice, has_flushed};
 use crate::namenode_disks::SmallDisks;
-use crate::namenode_room::{await_refusal, leave_free};
+use crate::namenode_room::{add_junk, await_refusal, leave_free};
 use crate::restores::lose_namenodes;
 use crate::support::{Cluster, eventually, random_bytes, small};
 
@@ -120,14 +121,52 @@ fn full_datanodes_cost_the_oldest_but_never_the_newest_nor_one_that_somebody_mad
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
 }
 
-#[test]
-fn so_do_full_namenodes() {
+/// Makes the snapshots `first` and `second`, of which only the first keeps so many MiB of rows.
+async fn keep_rows(cluster: &Cluster, mib: usize) {
+    add_junk(cluster, mib).await;
+    make_once(cluster, "first");
+    let last = (1 << 20) / USER_NOTE_BYTES_MAX - 1;
+    (0..mib).for_each(|nth| _ = cluster.sh(&format!("pactfs rm /junk/{nth}/{{0..{last}}}")));
+    make_once(cluster, "second");
+    cluster.sh("pactfs mkdir /made-after-the-second");
+    eventually("all is flushed", || {
+        ["nn1", "nn2", "nn3"].iter().all(|it| has_flushed(cluster, it, "made-after-the-second"))
+    });
+}
+
+#[tokio::test]
+async fn so_do_full_namenodes() {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
-    ["first", "second"].iter().for_each(|schedule| make_once(cluster, schedule));
-    leave_free(cluster, "nn?", 28);
+    keep_rows(cluster, 8).await;
+    leave_free(cluster, "nn?", 24);
     await_refusal(cluster);
     await_advice(cluster, "the oldest scheduled snapshots were deleted early");
     assert_eq!([Some("first"), Some("second")].map(|it| made_by(cluster, it).len()), [0, 1]);
+}
+
+/// The namenodes stay full for three times the coordinator's pause between looks.
+async fn check_namenodes_spare_first(kept_mib: usize, free_mib: u32) {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    keep_rows(cluster, kept_mib).await;
+    leave_free(cluster, "nn?", free_mib);
+    await_refusal(cluster);
+    // It also takes the room that trimming the log makes.
+    cluster.sh(&format!(
+        "for look in $(seq 16); do for disk in cluster/nn?; do
+            fallocate -l $(( $(df --output=avail -m $disk | tail -1) - {free_mib} ))M $disk/filler$look || true
+        done; sleep 1; done; rm cluster/nn?/filler*"
+    ));
+    assert_eq!(made_by(cluster, Some("first")).len(), 1);
+}
+
+#[tokio::test]
+async fn full_namenodes_shed_none_that_keeps_few_rows() {
+    check_namenodes_spare_first(0, 28).await;
+}
+
+#[tokio::test]
+async fn full_namenodes_shed_none_if_no_rows_would_be_enough() {
+    check_namenodes_spare_first(10, 7).await;
 }
 
 #[test]
@@ -163,6 +202,10 @@ fn an_upgraded_cluster_has_none_and_can_have_one_once_it_is_finalized() {
 /// Fills the disks of dn1 and dn2 for three times the coordinator's pause between looks, and demands that `first` stays.
 fn check_first_is_spared(datanodes: u32, before: &str, after: &str) {
     let shape = ClusterShape { datanodes, layout: Layout { copies: 2, ..small().layout }, ..small() };
+    check_first_is_spared_in(shape, before, after);
+}
+
+fn check_first_is_spared_in(shape: ClusterShape, before: &str, after: &str) {
     let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
     cluster
         .sh("for disk in cluster/dn{1,2}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
@@ -194,6 +237,12 @@ fn none_of_a_removed_schedule_is_shed() {
 #[test]
 fn none_is_shed_for_bytes_that_another_snapshot_keeps() {
     check_first_is_spared(2, "pactfs snapshot create by-hand", "true");
+}
+
+#[test]
+fn none_is_shed_for_bytes_that_compress_to_nothing() {
+    let shape = ClusterShape { datanodes: 2, layout: Layout { copies: 2, block_bytes: 1 << 20 }, ..small() };
+    check_first_is_spared_in(shape, "head -c 24M /dev/zero | tr '\\0' N | pactfs put - /file", "true");
 }
 
 #[test]

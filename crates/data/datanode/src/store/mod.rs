@@ -3,6 +3,7 @@
 //! - A copy is in the index, and so can be read or vouched for, only after its fsync.
 //! - No byte leaves without having matched its sum.
 //! - A copy goes only when it is doomed, or is corrupt and a whole one has taken its place, and its space is then given back to the disk.
+//! - A segment whose table cannot be read stays until the coordinator says that no block needs it.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
 //! - A store that is opened on a read-only disk only serves reads. It vouches for no copy, since it can sync none.
 //!
@@ -406,6 +407,12 @@ impl BlockStore {
         self.held(copy.block).filter(|held| held.stored.copy == copy).map(|held| held.condition)
     }
 
+    /// The disk that this very copy takes, or 0.
+    pub fn footprint(&self, copy: CopyId) -> u64 {
+        let record = self.volume.index.lock().readable(copy.block);
+        record.filter(|record| record.copy == copy).map_or(0, |record| record.place.size.footprint())
+    }
+
     /// All copies of blocks above `after`, in order. The index is locked for one step at a time.
     pub fn copies(&self, after: Option<BlockId>) -> impl Iterator<Item = HeldCopy> {
         let next = |after| self.volume.index.lock().after(after).next();
@@ -421,6 +428,16 @@ impl BlockStore {
     pub fn doom(&self, copy: CopyId) {
         self.volume.index.lock().doom(copy);
         self.doomed.notify_one();
+    }
+
+    pub fn has_unreadable_segments(&self) -> bool {
+        self.volume.segments.has_unreadable()
+    }
+
+    /// They will soon be gone, with whatever copies are in them.
+    pub fn discard_unreadable_segments(self: &Arc<Self>) {
+        let store = self.clone();
+        drop(self.volume.host.blocking(move || warn_if_unfreed(store.volume.segments.discard_unreadable())));
     }
 
     pub fn take_events(&self) -> StoreEvents {

@@ -64,6 +64,8 @@ struct SegmentsState {
     open: VecDeque<(u32, Arc<dyn File>)>,
     /// What recovery found between copies: holes already, unless a crash got in the way.
     unswept: Vec<(u32, Vec<Range<u64>>)>,
+    /// Segments whose tables recovery could not read. The next start may fare better, and one may have a block's last copy.
+    unreadable: Vec<u32>,
 }
 
 fn name(segment: u32) -> String {
@@ -109,6 +111,7 @@ impl Segments {
                 records.into_iter().map(|record| SegmentSlot { record, marked: true, is_unfinished: false }).collect()
             } else if let Err(error) = file.read_onto(0, size.min(TABLE_BYTES as u64) as usize, &mut table) {
                 tracing::error!(segment, %error, "cannot read a segment's table; carrying on without its copies");
+                state.unreadable.push(segment);
                 continue;
             } else {
                 Self::recover_segment(&*file, segment, &table, is_read_only)?
@@ -143,6 +146,19 @@ impl Segments {
     pub fn sweep(&self) -> io::Result<()> {
         let unswept = std::mem::take(&mut self.state.lock().unswept);
         unswept.iter().filter(|(_, gaps)| !gaps.is_empty()).try_for_each(|(segment, gaps)| self.punch(*segment, gaps))
+    }
+
+    pub fn has_unreadable(&self) -> bool {
+        !self.state.lock().unreadable.is_empty()
+    }
+
+    /// After a crash or a failure in here, the next start finds the rest again.
+    pub fn discard_unreadable(&self) -> io::Result<()> {
+        let unreadable = std::mem::take(&mut self.state.lock().unreadable);
+        unreadable.into_iter().try_for_each(|segment| {
+            tracing::warn!(segment, "removing a segment whose table cannot be read, since no block needs it");
+            unless_gone(self.disk.remove(&name(segment)))
+        })
     }
 
     /// A place to write a block, until it is released. One that `is_open_ended` gets the slot before its own too.
@@ -312,7 +328,7 @@ impl Segments {
         Ok(file)
     }
 
-    /// The only call here that never waits for the disk.
+    /// It never waits for the disk.
     pub fn file_if_open(&self, segment: u32) -> Option<Arc<dyn File>> {
         self.state.lock().use_open(segment)
     }

@@ -27,6 +27,8 @@ pub struct State {
     pub syncs: u32,
     /// The length of each stretch that was to be read ahead.
     pub read_ahead: Vec<u64>,
+    /// A file whose first sector cannot be read.
+    pub bad_sector_in: Option<String>,
     pub fail_syncs: bool,
     pub fail_writes: Option<io::ErrorKind>,
     pub fail_one_byte_writes: bool,
@@ -194,6 +196,9 @@ impl File for TestFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.0.state();
+        if offset == 0 && state.bad_sector_in.as_ref().is_some_and(|name| state.names.get(name) == Some(&self.1)) {
+            return Err(io::Error::other("the sector is bad"));
+        }
         state.reads += 1;
         state.bytes_read += buffer.len() as u64;
         let found = state.files[self.1].now.get(offset as usize..offset as usize + buffer.len());

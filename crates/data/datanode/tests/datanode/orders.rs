@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_datanode::Tunables;
 use pactfs_datanode::store::{BlockPart, WholeBlock};
+use pactfs_host::Disk;
 use pactfs_types::block_manager::{Check, Checked, Fetch, News, Orders, Source, SourceRange, Verdict};
 use pactfs_types::checksum::Chunk;
 use pactfs_types::datanode::Refusal;
@@ -282,4 +283,23 @@ async fn a_disk_that_hangs_in_a_check_is_reported_though_nobody_writes() {
     tokio::time::timeout(Duration::from_secs(60), hearing).await.expect("it is never reported");
     drop(release);
     assert_eq!(node.hear(|news| news.checked.is_some(), orders()).await.corrupt, []);
+}
+
+#[tokio::test]
+async fn a_segment_whose_table_cannot_be_read_is_reported_and_goes_when_that_is_ordered() {
+    let (cluster, lost, later) = (Cluster::new(), Block::new(1, 100), Block::new(2, 100));
+    let node = cluster.ready_node("dn1").await;
+    put_judged(&node, &lost, Verdict::Keep).await;
+    let (disk, segment) = (node.disk.state().after_kill(), "segments/00000000");
+    disk.state().bad_sector_in = Some(segment.to_owned());
+    let node = cluster.start("dn1", disk, Tunables::default()).unwrap();
+    node.obey(orders()).await;
+    put_judged(&node, &later, Verdict::Keep).await;
+    assert!(node.answer(|_| orders()).await.vitals.has_unreadable_segments && node.disk.open(segment).is_ok());
+
+    node.obey(Orders { discard_unreadable: true, ..orders() }).await;
+    eventually("it is gone", || node.disk.open(segment).is_err()).await;
+    node.obey(orders()).await;
+    assert!(!node.answer(|_| orders()).await.vitals.has_unreadable_segments);
+    assert_eq!(node.get(&later).await, Ok(()));
 }

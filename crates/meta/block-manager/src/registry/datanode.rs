@@ -73,6 +73,7 @@ impl Gauges {
             is_read_only: false,
             has_unfinished_copies: false,
             scrub_age: None,
+            has_unreadable_segments: false,
         },
     };
 

@@ -166,6 +166,7 @@ impl Datanode {
         orders.delete.iter().for_each(|&copy| self.delete(copy));
         self.news.deleted = orders.delete.clone();
         self.news.probed = orders.probe;
+        self.vitals.has_unreadable_segments &= !orders.discard_unreadable;
         orders.check.iter().for_each(|check| self.check(check));
     }
 

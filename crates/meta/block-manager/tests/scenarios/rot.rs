@@ -177,3 +177,25 @@ async fn a_datanode_that_restarts_while_it_brings_copies_back_is_told_to_read_th
         assert!(!first_check_reads(&mut rig).await, "every restart reads the whole disk");
     }
 }
+
+#[tokio::test]
+async fn an_unreadable_segment_goes_only_once_no_block_could_need_it() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    let block = rig.committed_block("a b c").await;
+    rig.stop("b").await;
+    rig.stop("c").await;
+    rig.lose(block, "a");
+    rig.restart("a");
+    rig.datanode("a").vitals.has_unreadable_segments = true;
+    rig.rounds(200).await;
+    assert!(rig.datanode("a").vitals.has_unreadable_segments);
+
+    ["b", "c"].into_iter().for_each(|datanode| rig.restart(datanode));
+    for _ in 0..5000 {
+        rig.rounds(1).await;
+        if !rig.datanode("a").vitals.has_unreadable_segments {
+            return assert_eq!(rig.intact_copies(block), 3);
+        }
+    }
+    panic!("it never goes");
+}

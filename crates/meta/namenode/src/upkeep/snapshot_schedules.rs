@@ -7,9 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_namespace::ReadView;
+use pactfs_namespace::{ReadView, Sheddable};
 use pactfs_replica::Deposed;
 use pactfs_types::block_manager::Space;
+use pactfs_types::config::Layout;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{ErrorKind, Position};
@@ -96,23 +97,33 @@ impl Coordinator {
         let space = self.block_manager.space();
         let refusal = self.block_manager.check_takers().err();
         let are_full = matches!(refusal, Some(Refusal::Failed(error)) if error.kind == ErrorKind::NoSpace);
-        if self.reserve.is_surely_short() {
-            return Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before: Position(0) });
-        }
         // One that is down may bring room back.
         let is_all_counted = self.block_manager.datanodes().iter().all(|it| it.live || it.draining);
-        if !(is_all_counted && would_gain_room(&space, are_full)) {
+        let are_datanodes_short = is_all_counted && would_gain_room(&space, are_full);
+        let row_bytes = self.reserve.row_bytes_to_free();
+        if row_bytes.is_none() && !are_datanodes_short {
             return None;
         }
-        let (store, (pins, narrow), worthwhile) =
-            (self.store.clone(), self.pins.all(), worthwhile_bytes(&space).max(GAIN_BYTES_MIN));
-        let spare_before =
-            self.host.blocking(move || pactfs_namespace::worth_shedding(&store, pins, &narrow, worthwhile)).await?;
-        Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before })
+        let (store, (pins, narrow)) = (self.store.clone(), self.pins.all());
+        let sheddable = self.host.blocking(move || Sheddable::find(&store, pins, &narrow)).await;
+        let mut first = row_bytes.and_then(|bytes| sheddable.first_for_rows(bytes.max(GAIN_BYTES_MIN)));
+        if first.is_none() && are_datanodes_short {
+            first = self.first_for_datanodes(sheddable, &space).await;
+        }
+        Some(Shortage { pinned_bytes: space.pinned_bytes, spare_before: first? })
+    }
+
+    async fn first_for_datanodes(&self, sheddable: Sheddable, space: &Space) -> Option<Position> {
+        // A datanode that lacks the room for a whole block takes none.
+        let Layout { block_bytes, copies } = self.block_manager.layout();
+        let worthwhile =
+            worthwhile_bytes(space).max(GAIN_BYTES_MIN).max(block_bytes.into()).saturating_mul(copies.into());
+        let disk_bytes = self.block_manager.disk_bytes(sheddable.blocks()).await;
+        self.host.blocking(move || sheddable.first_for_blocks(&disk_bytes, worthwhile)).await
     }
 }
 
-/// Whether the datanodes are short of room, and enough is pinned to make a difference.
+/// Whether the datanodes are short of room, and enough may be pinned to make a difference.
 fn would_gain_room(space: &Space, are_full: bool) -> bool {
     let free_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
     let is_low = free_bytes < space.used_bytes.saturating_add(space.free_bytes) / 20;
