@@ -641,6 +641,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
 | [sendfile-stops-within-huge-append](sendfile-stops-within-huge-append.md) | `sendfile` can stop within another client's append of over 64 MiB (open) |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
+| [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use pactfs_client::Client;
 use pactfs_types::coding::Coding;
@@ -65,15 +65,23 @@ impl SetCodingArgs {
 
 /// A tree of any size would not fit in one transaction. Each folder is changed before it is listed, so what is made in it
 /// meanwhile inherits the policy.
-async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<(), Error> {
+async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<()> {
     let change = AttributeChange { coding: Some(coding), of_link: true, ..AttributeChange::default() };
-    let mut unlisted = vec![(top, None)];
+    let (mut unlisted, mut outcome) = (vec![(top, None)], Ok(()));
     while let Some((folder, after)) = unlisted.pop() {
         let Some(page) = unless_gone(client.list_page(&folder, after, Detail::Names).await)? else { continue };
         let (mut step, mut below) = (Vec::new(), Vec::new());
         for Entry { name, kind, .. } in page.entries.iter().filter(|entry| matches!(entry.kind, Kind::File | Kind::Dir))
         {
-            let path = folder.join(name)?;
+            let why =
+                || format!("all else was changed, but move {folder}, and any folder as deep, up and run this again");
+            let path = match folder.join(name) {
+                Ok(path) => path,
+                Err(too_long) => {
+                    outcome = Err(too_long).with_context(why);
+                    continue;
+                }
+            };
             below.extend((*kind == Kind::Dir).then(|| (path.clone(), None)));
             step.push(Op::SetAttributes { path, change: change.clone() });
         }
@@ -87,7 +95,7 @@ async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<(), E
         unlisted.extend(page.entries.last().filter(|_| page.more).map(|last| (folder, Some(last.name.clone()))));
         unlisted.extend(below);
     }
-    Ok(())
+    outcome
 }
 
 fn unless_gone<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
