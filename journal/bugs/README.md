@@ -130,6 +130,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
+| [decoding-destroys-a-block-with-unnoticed-rot](decoding-destroys-a-block-with-unnoticed-rot.md) | Decoding destroyed a block of which four fragments had rotted unnoticed |
 | [deep-tree-is-missed-by-job](deep-tree-is-missed-by-job.md) | A job was called up to date though the depths of a tree that it had listed had changed |
 | [deep-tree-keeps-a-restore-from-finishing](deep-tree-keeps-a-restore-from-finishing.md) | A deep tree kept a restore of the metadata from finishing |
 | [deep-tree-stops-backups](deep-tree-stops-backups.md) | One user's deep tree stopped all backups |

@@ -125,6 +125,33 @@ fn twelve_datanodes_are_enough_to_decode_and_status_tells_when_there_are_too_few
 }
 
 #[test]
+fn decoding_gives_up_no_fragment_while_four_others_are_corrupt_unnoticed() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, ..small() });
+    let content = random_bytes(BLOCK_BYTES);
+    cluster.sh("pactfs set-coding 8+4 --after 0s /");
+    cluster.put("/f", &content);
+    await_counts(&cluster, 1, 0);
+    let holders = fragment_holders(&cluster);
+    let free = (1..=15).map(|n| format!("dn{n}")).filter(|name| !holders.contains(name));
+    free.for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    (0..4).for_each(|number| corrupt(&cluster, &holders[number], &content[number * BLOCK_BYTES / 8..][..32]));
+    cluster.sh("pactfs set-coding none /f");
+    await_counts(&cluster, 0, 0);
+    assert!(cluster.cat("/f") == content);
+}
+
+#[test]
+fn paths_that_are_too_long_keep_no_other_file_from_getting_its_policy() {
+    let cluster = Cluster::new();
+    let deep = format!("/{}", "x".repeat(200)).repeat(15);
+    cluster.sh(&format!("pactfs mkdir -p /t/m{deep} /u{deep}; pactfs mv /u /t/m{deep}/u"));
+    ["/t/a/f", "/t/z/f"].into_iter().for_each(|path| cluster.put(path, b"x"));
+    cluster.try_sh("pactfs set-coding 8+4 -r /t").failed(1, "4096");
+    assert_eq!(cluster.sh("for f in /t/{a,z}/f; do pactfs stat $f; done | grep -c 8+4"), "2\n");
+}
+
+#[test]
 fn a_small_cluster_keeps_copies_and_says_why() {
     let cluster = Cluster::with(small());
     cluster.sh("pactfs set-coding 8+4 --after 0s /");

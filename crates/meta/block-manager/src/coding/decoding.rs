@@ -2,6 +2,7 @@
 //!
 //! No datanode holds two pieces of a block, so twelve fragments may leave no place for a copy, or none in a second rack. One
 //! fragment then gives up its place. The copy that takes it makes the block as safe as it was, and so the next may go.
+//! The first goes only on a proof of all twelve, since four of the others may be corrupt without anybody knowing.
 
 use pactfs_namespace::{Block, ListedFragment};
 use pactfs_types::coding::PARITY_FRAGMENTS;
@@ -21,6 +22,8 @@ pub const DECODING_REDUNDANCY: u8 = PARITY_FRAGMENTS;
 pub enum Impasse {
     /// This fragment can make way for a copy.
     GiveUp(ListedFragment),
+    /// The same, for a block that rests on its fragments alone.
+    GiveUpOnceProved(ListedFragment),
     AwaitDatanodes,
 }
 
@@ -55,5 +58,6 @@ pub fn impasse(registry: &DatanodeTable, bad_copies: &BadCopies, id: BlockId, bl
     let best = held
         .filter(|(place, _)| can_spare(place.name))
         .max_by_key(|(place, fragment)| (Distance::from(&sites, place.site), fragment.number));
-    Some(best.map_or(Impasse::AwaitDatanodes, |(_, &fragment)| Impasse::GiveUp(fragment)))
+    let give_up = if intact.is_empty() { Impasse::GiveUpOnceProved } else { Impasse::GiveUp };
+    Some(best.map_or(Impasse::AwaitDatanodes, |(_, &fragment)| give_up(fragment)))
 }

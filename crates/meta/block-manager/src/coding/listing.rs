@@ -91,6 +91,8 @@ impl FragmentLister {
             let in_the_way = || copy_in_the_way(&self.registry.read(), &self.bad_copies, id, &block);
             let leaver = if is_spread { None } else { in_the_way() };
             self.doom_where(draft, id, &block, |name| is_copy(name) && (is_spread || leaver == Some(name)));
+        } else if let Some(Impasse::GiveUpOnceProved(fragment)) = self.impasse(draft.view(), id) {
+            self.doom_where(draft, id, &block, |name| name == fragment.datanode);
         }
         self.note_crowding(draft, id);
     }

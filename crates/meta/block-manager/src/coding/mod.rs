@@ -16,7 +16,8 @@
 //!   and properly spread. If a copy is what keeps them from being spread, that one alone goes, and only if the block still
 //!   survives a rack and a machine.
 //! - **Fragments give way to copies only in the batch that hears of a copy which was just written or read whole.** Before that, one
-//!   goes only to make way for a copy, and only if the block still survives any three losses, or a rack.
+//!   goes only to make way for a copy, and only if the block still survives any three losses, or a rack. If it has no copy yet,
+//!   that too takes a proof.
 //! - **Once a block is proved, a fragment is listed only if it has the sum that was recorded for its number.**
 //! - **A corrupt fragment stays until another of its number has just been written or proved.**
 //!

@@ -12,7 +12,7 @@ use pactfs_types::{BlockId, NodeName};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
 
-use super::decoding::DECODING_REDUNDANCY;
+use super::decoding::{DECODING_REDUNDANCY, Impasse, impasse};
 use super::jobs::{CodingJobs, Urgency};
 use super::placement::{Crowding, are_places_enough, copy_in_the_way, each, least_crowding};
 use crate::bad_copies::{BadCopies, HeldCopy};
@@ -156,7 +156,11 @@ impl<'a> Plan<'a> {
         let has_copies_to_go =
             self.block.stays_coded() && !self.block.copies.is_empty() && (is_spread || can_make_way());
         let has_extras = has_copies_to_go || self.block.fragments().len() > FRAGMENTS.into() || !self.rotten.is_empty();
-        (is_complete && (has_extras || !self.block.is_coded()))
+        let has_fragment_to_go = || {
+            let impasse = impasse(self.registry, &self.planner.bad_copies, self.id, self.block);
+            matches!(impasse, Some(Impasse::GiveUpOnceProved(_)))
+        };
+        (is_complete && (has_extras || !self.block.is_coded() || has_fragment_to_go()))
             .then(|| self.order_proof(best.into_iter().flatten().collect()))
     }
 
