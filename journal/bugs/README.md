@@ -330,6 +330,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [leaving-a-group-breaks-scripts-lock](leaving-a-group-breaks-scripts-lock.md) | Leaving a group broke a script's lock |
 | [leaving-a-group-tears-scripts-output](leaving-a-group-tears-scripts-output.md) | Leaving a group tore a script's output |
 | [lent-files-commit-or-close](lent-files-commit-or-close.md) | In the Rust library, a handle that was lent out could commit or end a transaction |
+| [levelling-runs-beside-repair-of-fragments](levelling-runs-beside-repair-of-fragments.md) | Unasked rebalancing went on while fragments were being rebuilt |
 | [lingering-sockets-pile-up-threads](lingering-sockets-pile-up-threads.md) | A task could leave its worker any number of sleeping threads |
 | [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |

@@ -115,7 +115,7 @@ impl Copier {
             return TopUp::Ordered(0);
         }
         let copying = self.order_copies(need.clone(), relief.filter(|relief| need.holders.contains(&relief.of)));
-        if copying != TopUp::Ordered(0) || self.is_being_fetched(id) || self.planner.jobs().is_running(id) {
+        if copying != TopUp::Ordered(0) || self.is_being_worked_on(id) {
             return copying;
         }
         if self.planner.is_due(block)
@@ -373,6 +373,11 @@ impl Copier {
 
     pub fn is_being_fetched(&self, block: BlockId) -> bool {
         !self.fetches.lock().targets(block).is_empty()
+    }
+
+    /// Whether a copy or a fragment of it is being made or read.
+    pub fn is_being_worked_on(&self, block: BlockId) -> bool {
+        self.is_being_fetched(block) || self.planner.jobs().is_running(block)
     }
 
     pub fn is_fetching(&self, target: NodeName, block: BlockId) -> bool {

@@ -67,7 +67,7 @@ impl Leveller {
     /// A block that fell short after `settled` is most likely new, with its last copy on the way.
     fn must_give_way(&self, settled: Position) -> bool {
         let is_repaired =
-            |((left, id), since)| (left < COPIES_MIN || since <= settled) && self.copier.is_being_fetched(id);
+            |((left, id), since)| (left < COPIES_MIN || since <= settled) && self.copier.is_being_worked_on(id);
         self.rebalancer.is_running()
             || self.registry.read().all().any(|it| it.is_in_maintenance() || it.stays() && !it.is_accounted_for())
             || self.context.view().short_blocks(1..u8::MAX, None).take(self.context.config.page).any(is_repaired)

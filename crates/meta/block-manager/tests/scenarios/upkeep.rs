@@ -1,11 +1,13 @@
 //! Daily care whose cost must not grow with the filesystem: surveys, an fsck of some files, and rebalancing unasked.
 
-use pactfs_namespace::{Key, ReadView, Table};
+use pactfs_namespace::{Key, ListedFragment, ReadView, Table};
 use pactfs_types::block_manager::{Request, Response};
+use pactfs_types::coding::Coding;
+use pactfs_types::op::{AttributeChange, Op};
 use pactfs_types::{BlockId, ErrorKind};
 
 use crate::assert_refused;
-use crate::rig::Rig;
+use crate::rig::{Rig, name};
 
 const THREE_RACKS: &str = "a@1/a b@1/b c@1/c x@2/x y@3/y";
 const WAIT_SAFE: Request = Request::Survey { only: None, so_far: None };
@@ -122,6 +124,29 @@ async fn full_disks_shed_copies_unasked() {
         |rig: &Rig, datanode: char| blocks.iter().filter(|&&block| rig.on_disks(block).contains(datanode)).count();
     rig.until("they are near the mean of 24", |rig| "abc".chars().all(|it| held(rig, it) <= 31)).await;
     assert!(blocks.iter().all(|&block| rig.intact_copies(block) >= 3));
+}
+
+/// These datanodes never end an order about fragments.
+#[tokio::test]
+async fn they_give_way_to_the_rebuilding_of_a_fragment() {
+    let names = Vec::from_iter(('a'..='o').map(String::from));
+    let words = Vec::from_iter(names.iter().map(|it| format!("{it}@{it}/{it}"))).join(" ");
+    let mut rig = Rig::finalized(&words, |config| config.rebalance_bytes_per_second = 1 << 30).await;
+    rig.committed_blocks(40, "a b c").await;
+    let coded = rig.committed_block("a b c").await;
+    let change = AttributeChange { coding: Some(Coding::EightPlusFour { after_s: 0 }), ..AttributeChange::default() };
+    rig.run(Op::SetAttributes { path: format!("/{coded}").parse().unwrap(), change });
+    rig.do_deferred_work(usize::MAX);
+    rig.log.write(None, |draft| {
+        for (number, holder) in (0..11).zip(&names) {
+            draft.add_fragment(coded, ListedFragment { number, datanode: name(holder), nonce: 0 });
+        }
+        draft.record_proof(coded, &Default::default());
+    });
+    rig.rounds(50).await;
+    rig.set_disk_blocks(&names.join(" "), 50);
+    rig.rounds(300).await;
+    assert_eq!(rig.fetched, []);
 }
 
 /// One block spends hours of it.
