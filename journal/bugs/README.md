@@ -562,6 +562,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restart-lets-unread-copies-displace-good-ones](restart-lets-unread-copies-displace-good-ones.md) | A datanode that restarts while it reads what it brought back has good copies deleted for unread ones |
 | [restart-of-roomy-datanodes-sheds-the-snapshots](restart-of-roomy-datanodes-sheds-the-snapshots.md) | A restart of the datanodes that had room cost the scheduled snapshots |
 | [restarted-namenode-fetches-needless-checkpoint](restarted-namenode-fetches-needless-checkpoint.md) | A namenode that was away only briefly could need a whole checkpoint |
+| [restore-misses-snapshot-of-a-removed-tree](restore-misses-snapshot-of-a-removed-tree.md) | A restore's search for losses missed a snapshot of a removed tree |
 | [restore-revives-revoked-keys](restore-revives-revoked-keys.md) | A restore of the metadata revived revoked keys |
 | [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
 | [restore-with-final-slash-opens-private-home](restore-with-final-slash-opens-private-home.md) | A final slash made a restore open a private home |

@@ -58,6 +58,12 @@ impl LossFinder {
                 Some(_) => datanodes_down.push(datanode.name),
             }
         }
+        // Until it is taken apart, a removed tree passes for files that use the block, and yet has no path to report.
+        if matches!(search, LossSearch::Snapshots { after: None, in_files: true })
+            && self.context.view().counters().has_deferred_work()
+        {
+            return Ok(BackupResponse::Waiting("removed trees are still being taken apart".to_owned()));
+        }
         // What the inventories have found may not be decided yet.
         self.context.sequence(&self, |_, _| ()).await?;
         let host = self.context.host.clone();
@@ -82,8 +88,7 @@ impl LossFinder {
                 }
                 match blocks.get(rows - 1) {
                     Some(&(last, _)) => Some(LossSearch::Blocks { after: Some(last), in_files, in_snapshots }),
-                    None if in_snapshots => Some(LossSearch::Snapshots { after: None, in_files }),
-                    None => then_files(in_files),
+                    None => (in_files || in_snapshots).then_some(LossSearch::Snapshots { after: None, in_files }),
                 }
             }
             LossSearch::Snapshots { after, in_files } => {

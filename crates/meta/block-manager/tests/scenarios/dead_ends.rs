@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pactfs_types::block_manager::{News, Request, Response};
-use pactfs_types::op::Op;
+use pactfs_types::metadata_backup::BackupResponse;
+use pactfs_types::op::{Op, Removal};
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
@@ -140,4 +141,29 @@ async fn a_drain_and_wait_safe_name_the_snapshots_whose_file_wants_too_many_copi
         }
         assert!(said.ends_with("delete the snapshots that do: monday"), "{said}");
     }
+}
+
+#[tokio::test]
+async fn the_search_for_losses_names_a_snapshot_of_a_tree_that_is_not_yet_taken_apart() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    let (block, path) = (rig.committed_block("a b c").await, |text: &str| text.parse().unwrap());
+    rig.run(Op::Mkdir { path: path("/tree/below"), parents: true, mode: None });
+    rig.run(Op::Rename { from: path(&format!("/{block}")), to: path("/tree/below/f"), replace: false });
+    rig.run(Op::CreateSnapshot { name: "monday".into() });
+    rig.run(Op::Remove { path: path("/tree"), what: Removal::Tree });
+    for holder in ["a", "b", "c"] {
+        rig.stop(holder).await;
+    }
+    let (mut cursor, mut snapshots) = (None, Vec::new());
+    loop {
+        match rig.block_manager.find_losses(cursor.clone()).await.unwrap() {
+            BackupResponse::Losses { found, next } => {
+                snapshots.extend(found.snapshots);
+                let Some(next) = next else { break };
+                cursor = Some(next);
+            }
+            _ => rig.do_deferred_work(1),
+        }
+    }
+    assert_eq!(snapshots, ["monday"]);
 }
