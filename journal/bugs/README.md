@@ -304,6 +304,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
+| [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that ran under `timeout` wrote on over its retry |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |

@@ -1,5 +1,6 @@
 //! `srun`: one task, within the job that calls it. Each call is a *step*, with a number and streams of its own.
 
+mod dead_mans_switch;
 mod relay;
 mod witness;
 

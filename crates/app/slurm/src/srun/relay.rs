@@ -16,6 +16,7 @@ use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
+use super::dead_mans_switch::DeadMansSwitch;
 use super::witness::Witness;
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
@@ -26,6 +27,7 @@ pub struct Step {
     process: Child,
     signals: SignalFd,
     witness: Witness,
+    switch: DeadMansSwitch,
     relays: Vec<(PipeReader, File)>,
 }
 
@@ -57,7 +59,8 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        Ok(Self { process: command.spawn()?, signals, witness: Witness::start()?, relays })
+        let switch = DeadMansSwitch::arm(&mut command)?;
+        Ok(Self { process: command.spawn()?, signals, witness: Witness::start()?, switch, relays })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
@@ -74,6 +77,7 @@ impl Step {
             let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
             retry_on_intr(|| poll(&mut watched, None))?;
         };
+        self.switch.disarm();
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
         for (pipe, file) in self.relays {

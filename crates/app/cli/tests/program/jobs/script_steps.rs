@@ -100,6 +100,17 @@ fn a_steps_children_get_the_signals_of_its_group_and_not_those_of_srun() {
 }
 
 #[test]
+fn a_killed_srun_takes_all_of_its_step_along_and_no_other() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "await() { until test -s $1; do sleep 0.1; done; }
+        srun sh -c 'sleep 1000 >/dev/null 2>&1 & echo $! > other'
+        set -m; srun timeout 60 sh -c 'echo $$ > late; sleep 20; echo > overwritten' &
+        set +m; await late; kill -KILL -- -$!; while kill -0 $(< late); do sleep 0.1; done
+        test ! -e overwritten && kill $(< other)";
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
 fn a_step_that_has_left_the_group_of_srun_still_gets_its_signals() {
     let Some(rig) = rig(1) else { return };
     let commands = "set -m; srun timeout 60 sh -c 'echo > ready; sleep 1000' &
