@@ -5,7 +5,13 @@ One user can also make a node use [2.5 GiB for each port](one-user-fills-a-nodes
 
 **Cause.** Quotas do not count what snapshots keep. Memory is bounded for each user and port, whatever the machine has.
 
-**Fix.** None has been tried.
+**Fix.** None has been built. These were weighed:
+
+| option | what is against it |
+|---|---|
+| Refuse a further snapshot once its user has removed more than their quota since the first. | Scratch files that no snapshot saw would count. |
+| Count each removed extent against the first and last of its owner's snapshots that see it. | It is exact, but a refusal can also stop that user's backups, and open transactions pin as much. |
+| Count what any pin of a user's keeps in their usage. | Removing a file would no longer give its usage back, which is promised. |
 
 **Test.** [A script](../../bugs/open/user-exhausts-a-node). It shows only the snapshots.
 
