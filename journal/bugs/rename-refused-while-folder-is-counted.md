@@ -4,10 +4,11 @@
 
 **Cause.** `count_departures` takes nothing off for a name that is not counted yet, but the name is added where it arrives. That passed for growth.
 
-**Fix.** A commit that cannot be judged without names that are not yet counted is put off until they are. The same rule [judges a large tree whole](folder-quota-can-be-passed.md).
+**Fix.** Uncounted names that leave a place below the folder are taken to have been in it. A commit that still seems to pass the quota is put off until the count ends.
+At first the rename waited too, which for a large tree is minutes. The same rule [judges a large tree whole](folder-quota-can-be-passed.md).
 
 **Cost.** True growth of such a folder is refused only when its count has ended.
 
-**Test.** `a_rename_within_a_full_folder_waits_for_its_count`.
+**Test.** `a_rename_within_a_full_folder_commits_during_its_count`.
 
 **Found by.** An independent test of transactions.

@@ -29,6 +29,9 @@ use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, Inode, add};
 use crate::sequencer::Draft;
 
+/// The most folders that are climbed to find where uncounted names came from. Past that a commit waits for the count.
+const TRACED_FOLDERS_MAX: usize = 4096;
+
 /// One change's effect on totals, which are written at its end.
 #[derive(Default)]
 pub(crate) struct Totalling {
@@ -38,6 +41,8 @@ pub(crate) struct Totalling {
     carries: BTreeMap<InodeId, Sums>,
     /// The counted names that a commit gives, each after its folder.
     arrivals: Vec<(InodeId, DirEntry)>,
+    /// The names that it takes away before they were counted.
+    uncounted_departures: Vec<(InodeId, DirEntry)>,
     /// The folders whose count this change must finish or defer.
     pub unfinished: Vec<InodeId>,
 }
@@ -126,6 +131,20 @@ impl Totalling {
         matches!(self.trees.get(&folder), Some((None, Some(after))) if after.sums.unfinished > 0)
     }
 
+    /// What lay below `top` until this change, though its totals did not show it.
+    fn departed_uncounted(&self, view: ReadView<'_>, top: InodeId) -> Sums {
+        let mut budget = 0..TRACED_FOLDERS_MAX;
+        let from_below = self.uncounted_departures.iter().filter(|&&(folder, _)| {
+            let above = std::iter::successors(Some(folder), |&folder| view.holder(folder));
+            budget.by_ref().zip(above).any(|(_, folder)| folder == top)
+        });
+        from_below.fold(Sums::default(), |sums, &(_, DirEntry { inode, kind })| {
+            let below = self.trees.get(&inode).and_then(|(_, after)| after.as_ref()).map(|tree| tree.sums);
+            sums + below.unwrap_or_default()
+                + Sums::of_name(kind, if kind == Kind::File { view.size(inode) } else { 0 })
+        })
+    }
+
     /// Only growth is refused, and a folder's first count is none. Fails with [`Error::uncounted`] if there is no telling yet.
     pub fn check_quotas(&self, view: ReadView<'_>) -> Result<()> {
         if self.carries.values().any(|carry| carry.bytes > 0 || carry.names > 0) {
@@ -142,7 +161,8 @@ impl Totalling {
                 true => format!("folder {set_at}"),
                 false => format!("the folder that was {set_at}"),
             };
-            let (old, new) = (before.sums.usage(), after.sums.usage());
+            let unseen = (before.sums.unfinished > 0).then(|| self.departed_uncounted(view, folder));
+            let (old, new) = ((before.sums + unseen.unwrap_or_default()).usage(), after.sums.usage());
             let files = ("files", quota.files, old.files.into(), new.files.into());
             for (unit, limit, old, new) in [("bytes", quota.bytes, old.bytes, new.bytes), files] {
                 if let Some(most) = limit.most().filter(|&most| new > old && new > most.into()) {
@@ -190,13 +210,14 @@ impl Draft {
         rows: impl Iterator<Item = (Key, Option<RowValue>)>,
     ) {
         for (key, value) in rows {
-            if let Some(folder) = DirEntry::folder(&key)
-                && totals.counts(self.view(), folder, DirEntry::name(&key))
-            {
+            let Some(folder) = DirEntry::folder(&key) else { continue };
+            if totals.counts(self.view(), folder, DirEntry::name(&key)) {
                 if let Some(old) = self.view().get(&key) {
                     self.count_name(totals, folder, old, -1);
                 }
                 totals.arrivals.extend(value.map(|value| (folder, decode(&value))));
+            } else if value.is_none() {
+                totals.uncounted_departures.extend(self.view().get(&key).map(|old| (folder, old)));
             }
         }
     }

@@ -121,11 +121,11 @@ fn a_tree_that_is_too_large_to_count_at_once_is_counted_before_it_moves_in() {
 }
 
 #[test]
-fn a_rename_within_a_full_folder_waits_for_its_count() {
+fn a_rename_within_a_full_folder_commits_during_its_count() {
     let mut script = with_a_large_tree();
     script.play("now put /one/a 123 \n now folder-quota /one 1 1000");
     script.fs.draft().do_deferred_work(3);
-    script.play("now mv /one/last /one/0 => unavailable");
+    script.play("now mv /one/last /one/0; mv /one/empty-9 /one/1 \n now append /one/0 2 => unavailable");
     finish_counts(&mut script);
-    script.play("now mv /one/last /one/0 \n now append /one/0 2 => no_space");
+    script.play("now append /one/0 2 => no_space");
 }
