@@ -601,6 +601,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
 | [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs |
+| [rollback-reruns-scripts-and-reuses-their-ids](rollback-reruns-scripts-and-reuses-their-ids.md) | After an accepted rollback a script ran again, and an id was given out twice |
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |

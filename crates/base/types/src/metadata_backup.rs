@@ -67,6 +67,8 @@ pub enum BackupRequest {
     FindLosses { cursor: Option<Bytes> },
     /// Ends the restore of this backup, and commits `first` before any other write. Answered by `Done`.
     Finish { manifest: BackupManifest, first: Step },
+    /// As the block manager's request of that name, and commits `first` before any other write. Since format 6.
+    AcceptRollback { generation: u32, first: Step },
 }
 
 /// Loading a backup into a blank namenode. Since format 4.

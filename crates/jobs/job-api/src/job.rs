@@ -5,6 +5,7 @@
 //! /.pactfs/jobs/
 //!     lease/TERM/               who schedules; a takeover renames it
 //!     restored/                 note: the term to which the last restore of a backup moved the lease
+//!     rolled-back/              note: the same for the last rollback that was accepted. Since format 6
 //!     drained/WORKER/           an administrator has taken that worker out of service
 //!     queues/NAME/              note: that queue's settings
 //!     named/USER:NAME/          note: the newest job of that name, running or ended
@@ -176,6 +177,10 @@ pub struct JobName {
 
 pub fn restored() -> FsPath {
     path(format_args!("restored"))
+}
+
+pub fn rolled_back() -> FsPath {
+    path(format_args!("rolled-back"))
 }
 
 pub fn leases() -> FsPath {

@@ -48,7 +48,7 @@ impl Admin {
             _ if from.role != Role::Admin => return Err(Error::denied("only an administrator may do this").into()),
             Request::RollbackLoss => Response::RollbackLoss(self.rollbacks.rollback_loss().map(Box::new)),
             Request::AcceptRollback { generation } => {
-                self.rollbacks.accept_rollback(generation).await.map(|()| Response::Done)?
+                self.rollbacks.accept_rollback(generation, |_| Ok(())).await.map(|()| Response::Done)?
             }
             // The rows cannot say which disks the newer commits need.
             Request::Survey { .. } | Request::Forget { .. } | Request::StartMaintenance(_)

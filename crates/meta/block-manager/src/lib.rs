@@ -308,6 +308,15 @@ impl BlockManager {
         self.rollbacks.rollback()
     }
 
+    /// Gives up the newer commits, in one batch with `first`.
+    pub async fn accept_rollback(
+        &self,
+        generation: u32,
+        first: impl FnOnce(&mut pactfs_namespace::Draft) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Refusal> {
+        self.rollbacks.accept_rollback(generation, first).await
+    }
+
     /// What an operator is to do about that rollback.
     pub fn advice_on_rollback(&self) -> Option<String> {
         self.rollbacks.advice()

@@ -287,17 +287,24 @@ impl RollbackGuard {
     }
 
     /// Does nothing if the rollback that the caller saw, whose newest mark was of `generation`, is accepted already.
-    pub async fn accept_rollback(self: &Arc<Self>, generation: u32) -> Result<(), Refusal> {
+    pub async fn accept_rollback(
+        self: &Arc<Self>,
+        generation: u32,
+        first: impl FnOnce(&mut Draft) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Refusal> {
         if restore::unfinished_restore(self.context.view()).is_some() {
             return Err(Error::invalid("a backup is being restored; use `pactfs admin restore --finish`").into());
         }
         self.context
             .sequence(self, move |_, draft| {
-                if generation >= RollbackRow::read(draft.view()).generation {
+                let row = RollbackRow::read(draft.view());
+                if generation >= row.generation && row.pending.is_some() {
+                    first(draft)?;
                     accept(draft);
                 }
+                Ok::<_, Error>(())
             })
-            .await?;
+            .await??;
         self.reread_rollback();
         Ok(())
     }

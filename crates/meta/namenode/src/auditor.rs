@@ -139,6 +139,7 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
         Request::Accounts(RevokeNode(node)) => format!("node revoke {node}"),
         Request::Backup(request) => match &**request {
             BackupRequest::Begin { name, .. } => format!("admin backup --name {name:.255}"),
+            BackupRequest::AcceptRollback { .. } => "admin accept-rollback".to_owned(),
             BackupRequest::Finish { .. } => "admin restore --finish".to_owned(),
             _ => return None,
         },

@@ -101,7 +101,12 @@ async fn finish(context: &Context, client: &Client, force: bool) -> Result<()> {
         }
         damage => Some(damage?),
     };
-    let mut first = pactfs_job_api::restore::fence_lost_history(client, Host::current().wall_clock()).await?;
+    let mut first = pactfs_job_api::restore::fence_lost_history(
+        client,
+        pactfs_job_api::job::restored(),
+        Host::current().wall_clock(),
+    )
+    .await?;
     if let Some(damage) = damage.as_ref().filter(|_| !force) {
         damage.require_no_lost_files().context("nothing has changed; to finish all the same, add --force")?;
         ensure!(

@@ -4,8 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use pactfs_client::Client;
+use pactfs_host::Host;
+use pactfs_job_api::job;
+use pactfs_job_api::restore::fence_lost_history;
 use pactfs_types::block_manager::{Request, Response};
 use pactfs_types::history::{Rollback, RollbackLoss};
+use pactfs_types::metadata_backup::BackupRequest;
+use pactfs_types::{Format, coordinator};
 use serde_json::json;
 
 use super::asking::{UNEXPECTED, ask_block_manager};
@@ -23,7 +28,7 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
     };
     let Rollback { newest, witness, resumed_at } = rollback;
     if yes {
-        ask_block_manager(client, Request::AcceptRollback { generation: newest.generation }).await?;
+        give_up_newer_commits(client, newest.generation).await?;
     }
     let (newest_batch, seen_ms) = (newest.batch.position, newest.wall_clock_s.saturating_mul(1000));
     let is_marked = !rollback.is_shown_by_a_block();
@@ -59,6 +64,17 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         });
         lines.join("\n")
     })
+}
+
+async fn give_up_newer_commits(client: &Client, generation: u32) -> Result<()> {
+    if client.status().await?.format < Format(6) {
+        return ask_block_manager(client, Request::AcceptRollback { generation }).await.map(drop);
+    }
+    let first = fence_lost_history(client, job::rolled_back(), Host::current().wall_clock()).await?;
+    client
+        .request(&coordinator::Request::Backup(Box::new(BackupRequest::AcceptRollback { generation, first })))
+        .await?;
+    Ok(())
 }
 
 async fn count_loss(client: &Client) -> Result<Option<RollbackLoss>> {

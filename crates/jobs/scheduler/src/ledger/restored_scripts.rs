@@ -1,7 +1,7 @@
 //! Ending the scripts that a restored backup shows as waiting or running. Any of them may have run since, so none is started.
 
 use bytes::Bytes;
-use pactfs_job_api::restore::{last_lost_script, restored_term};
+use pactfs_job_api::restore::last_lost_script;
 use pactfs_job_api::scripts::{ScriptAction, ScriptEnding, ScriptId, ScriptVerdict};
 use pactfs_types::Result;
 
@@ -15,7 +15,7 @@ const SCRIPTS_PER_BATCH: usize = 512;
 impl Ledger {
     /// Does nothing unless `table` is from before the last restore. After an error, load the table again.
     pub async fn end_restored_scripts(&self, table: &mut ScriptTable, end: &mut LogEnd) -> Result<()> {
-        let last_lost = last_lost_script(restored_term(&self.client).await?);
+        let last_lost = last_lost_script(&self.client).await?;
         while table.last_id < last_lost {
             let scripts = Vec::from_iter(table.unended().take(SCRIPTS_PER_BATCH));
             let ends = Vec::from_iter(scripts.iter().filter_map(|&id| end_of_run(table, id)));

@@ -65,7 +65,14 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn record_revocations(self: &Arc<Self>, list: Revocations) -> Result<(), Refusal> {
+    pub(super) async fn record_revocations_of_rollback(self: &Arc<Self>) -> Result<(), Refusal> {
+        match self.block_manager.rollback() {
+            Some(_) => self.record_revocations(self.revocations.unrecorded()).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn record_revocations(self: &Arc<Self>, list: Revocations) -> Result<(), Refusal> {
         let recording = self.change(move |this, draft| {
             let generation = |name| registry::account(draft.view(), name).unwrap_or_default().generation;
             let names = Vec::from_iter(list.users.iter().filter(|(name, it)| generation(name) < **it).map(|it| it.0));

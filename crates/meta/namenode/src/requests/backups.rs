@@ -38,6 +38,12 @@ impl Coordinator {
             }
             BackupRequest::Keep { id, manifest } => self.keep_backup(id, manifest, user).await?,
             BackupRequest::FindLosses { cursor } => return self.find_losses(cursor).await,
+            BackupRequest::AcceptRollback { generation, first } => {
+                self.record_revocations_of_rollback().await?;
+                let this = self.clone();
+                let first = move |draft: &mut Draft| this.commit_step(draft, user, &this.pins.newest(), &first);
+                self.block_manager.accept_rollback(generation, first).await?;
+            }
             BackupRequest::Finish { manifest, first } => {
                 self.check_writable()?;
                 self.repeat_revocations().await?;

@@ -138,8 +138,8 @@ impl Coordinator {
             }
             Request::BlockManager(request) => {
                 let accepts = matches!(request, block_manager::Request::AcceptRollback { .. });
-                if accepts && peer.role == Role::Admin && self.block_manager.rollback().is_some() {
-                    self.record_revocations(self.revocations.unrecorded()).await?;
+                if accepts && peer.role == Role::Admin {
+                    self.record_revocations_of_rollback().await?;
                 }
                 self.block_manager.serve(peer, request).await.map(Response::BlockManager)
             }

@@ -374,3 +374,20 @@ async fn a_queue_with_a_held_script_is_not_removed() {
     rig.sh("pactfs queue remove licensed");
     check_says(&ada.submit(spec, body("")).await.unwrap_err().message, &["no queue called licensed"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_accepted_rollback_starts_no_script_again_and_uses_no_id_again() {
+    let rig = Rig::without_accounts(0, 1);
+    let held = || ScriptSpec { hold: true, ..ScriptSpec::default() };
+    let waiting = scripts_of(&rig, "ada").submit(held(), body("waiting")).await.unwrap();
+    rig.sh("pactfs cluster down --dir cluster; mkdir backup; cp -a cluster/nn? backup");
+    rig.up().unwrap();
+    let lost = scripts_of(&rig, "ada").submit(held(), body("lost")).await.unwrap();
+    rig.sh(
+        "echo newer | pactfs put - /new; pactfs cluster down --dir cluster; rm -r cluster/nn?; mv backup/nn? cluster",
+    );
+    crate::rollbacks::up_and_accept(&rig);
+    let ada = scripts_of(&rig, "ada");
+    assert!(ada.submit(held(), body("new")).await.unwrap() > lost);
+    assert_eq!(ada.list(&only(waiting)).await.unwrap()[0].state, ScriptState::Cancelled);
+}
