@@ -10,6 +10,8 @@ The rebuilding of fragments does the same, among the places where the block woul
 
 **Cost.** Each block still fails twice in the rack that is cut off. A copy that is made nearer stays there, so long as its block spans two racks.
 
-**Test.** `repair_does_without_a_rack_or_a_machine_that_cannot_reach_the_sources`.
+**Test.** `repair_does_without_a_rack_or_a_machine_that_cannot_reach_the_sources` and `a_fragment_is_rebuilt_without_the_rack_in_which_that_keeps_failing`.
+
+**Missed at first.** With a real cut, 5 of 12 coded blocks failed a third time. The order that rebuilt a fragment in a crowded rack also moved a neighbour to the rack that was cut off. Such moves now get an order of their own.
 
 **Found by.** [A review](../reviews/testers.md), by reading.

@@ -121,9 +121,14 @@ impl<'a> Plan<'a> {
         // Those that are missing choose first.
         let mut numbers = Vec::from_iter(0..FRAGMENTS);
         numbers.sort_by_key(|&number| (best[usize::from(number)].is_some(), sites[usize::from(number)].is_some()));
-        let (mut targets, mut is_held_up) = (Vec::new(), false);
+        let (mut targets, mut is_held_up, mut is_repair) = (Vec::new(), false, false);
         for number in numbers {
             let holder = best[usize::from(number)];
+            // An order fails as a whole, so what the block needs does not share one with a mere improvement.
+            let stays = holder.is_some_and(Datanode::stays);
+            if stays && is_repair {
+                break;
+            }
             if !can_encode && !holder.is_some_and(Datanode::is_live) || self.can_do_without(number) {
                 continue;
             }
@@ -133,6 +138,7 @@ impl<'a> Plan<'a> {
                 Ok(Some(target)) => {
                     sites[usize::from(number)] = Some(target.site);
                     targets.push((number, target));
+                    is_repair |= !stays;
                 }
                 Ok(None) => {}
                 Err(AllBusy) => is_held_up = true,

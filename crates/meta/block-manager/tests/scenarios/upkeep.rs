@@ -2,7 +2,7 @@
 
 use pactfs_namespace::{Key, ListedFragment, ReadView, Table};
 use pactfs_types::block_manager::{Request, Response};
-use pactfs_types::coding::Coding;
+use pactfs_types::coding::{Coding, CodingNews, CodingOrder, CodingProgress, CodingWork};
 use pactfs_types::op::{AttributeChange, Op};
 use pactfs_types::{BlockId, ErrorKind};
 
@@ -126,6 +126,42 @@ async fn full_disks_shed_copies_unasked() {
     assert!(blocks.iter().all(|&block| rig.intact_copies(block) >= 3));
 }
 
+/// They are on the datanodes from a to k.
+async fn add_block_of_eleven_fragments(rig: &mut Rig) {
+    let coded = rig.committed_block("a b c").await;
+    let change = AttributeChange { coding: Some(Coding::EightPlusFour { after_s: 0 }), ..AttributeChange::default() };
+    rig.run(Op::SetAttributes { path: format!("/{coded}").parse().unwrap(), change });
+    rig.do_deferred_work(usize::MAX);
+    rig.log.write(None, |draft| {
+        for (number, holder) in (0..11).zip('a'..) {
+            draft.add_fragment(coded, ListedFragment { number, datanode: name(&holder.to_string()), nonce: 0 });
+        }
+        draft.record_proof(coded, &Default::default());
+    });
+}
+
+#[tokio::test]
+async fn a_fragment_is_rebuilt_without_the_rack_in_which_that_keeps_failing() {
+    let words = "a@1/a b@1/b c@2/c d@2/d e@3/e f@3/f g@4/g h@4/h i@5/i j@5/j k@6/k near@1/near far@7/far";
+    let mut rig = Rig::finalized(words, |_| ()).await;
+    add_block_of_eleven_fragments(&mut rig).await;
+    let mut tried = Vec::new();
+    for _ in 0..5000 {
+        if tried.len() >= 3 {
+            break;
+        }
+        rig.pause().await;
+        for worker in ["near", "far"] {
+            for CodingOrder { id, block, work, .. } in rig.report(worker).await.coding {
+                let CodingWork::Make(targets) = work else { panic!("there is nothing to prove") };
+                tried.push(Vec::from_iter(targets.iter().map(|it| it.datanode.to_string())).join(" "));
+                rig.datanode(worker).news.coding.push(CodingNews { id, block, progress: CodingProgress::Failed });
+            }
+        }
+    }
+    assert_eq!(tried, ["far", "far", "near"]);
+}
+
 /// These datanodes never end an order about fragments.
 #[tokio::test]
 async fn they_give_way_to_the_rebuilding_of_a_fragment() {
@@ -133,16 +169,7 @@ async fn they_give_way_to_the_rebuilding_of_a_fragment() {
     let words = Vec::from_iter(names.iter().map(|it| format!("{it}@{it}/{it}"))).join(" ");
     let mut rig = Rig::finalized(&words, |config| config.rebalance_bytes_per_second = 1 << 30).await;
     rig.committed_blocks(40, "a b c").await;
-    let coded = rig.committed_block("a b c").await;
-    let change = AttributeChange { coding: Some(Coding::EightPlusFour { after_s: 0 }), ..AttributeChange::default() };
-    rig.run(Op::SetAttributes { path: format!("/{coded}").parse().unwrap(), change });
-    rig.do_deferred_work(usize::MAX);
-    rig.log.write(None, |draft| {
-        for (number, holder) in (0..11).zip(&names) {
-            draft.add_fragment(coded, ListedFragment { number, datanode: name(holder), nonce: 0 });
-        }
-        draft.record_proof(coded, &Default::default());
-    });
+    add_block_of_eleven_fragments(&mut rig).await;
     rig.rounds(50).await;
     rig.set_disk_blocks(&names.join(" "), 50);
     rig.rounds(300).await;
