@@ -1,5 +1,6 @@
 """For the tests of the Snakemake and Spark integrations: a real local cluster with an everyday mount, and their guides."""
 
+import contextlib
 import json
 import os
 import re
@@ -7,7 +8,7 @@ import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,18 @@ class MountedCluster:
         self.nodes("down")
         self.files.rmdir()
         shutil.rmtree(self.folder)
+
+    @contextlib.contextmanager
+    def another_mount(self, *flags: object) -> Iterator[Path]:
+        files = Path(tempfile.mkdtemp(dir=self.folder))
+        files.chmod(0o755)
+        mount = self.start("pactfs", "mount", *flags, files, stdout=None)
+        try:
+            eventually(files.is_mount)
+            yield files
+        finally:
+            mount.terminate()
+            mount.wait(PATIENCE_S)
 
     def start(self, *command: object, **options: Any) -> "subprocess.Popen[str]":
         options = {"env": self.environment, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, **options}

@@ -163,6 +163,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [ended-scripts-fill-disks-past-quota](ended-scripts-fill-disks-past-quota.md) | Ended scripts filled the disks past a quota |
+| [engines-miss-their-commits-on-a-max-age-mount](engines-miss-their-commits-on-a-max-age-mount.md) | Snakemake and Spark missed their own commits on a mount with `--max-age` |
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |

@@ -277,3 +277,13 @@ def test_dropping_the_old_table_spares_a_partition_of_the_new_one(spark, table):
     spark.sql(f"alter table sales add partition (day = 5) location 'file://{table}/day=5'")
     spark.sql("select 5 as id, 5 as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path=f"file://{table}")
     assert spark.table("sales").collect() == [(5, 5)]
+
+
+@one_catalog
+def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluster, table):
+    with cluster.another_mount("--max-age", "1min") as files:
+        for count in range(1, 6):
+            spark.range(1).write.parquet(f"file://{files}/{table.name}", "append")
+            assert spark.read.parquet(f"file://{files}/{table.name}").count() == count
+            # It makes the mount remember both folders.
+            cluster.run("ls", "-l", files, files / table.name)

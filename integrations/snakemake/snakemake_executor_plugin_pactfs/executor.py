@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import json
 import os
 import secrets
@@ -210,6 +211,9 @@ class Executor(RemoteExecutor):
     def conclude_published(self, info: SubmittedJobInfo) -> None:
         """The rule has run to its end, and its changes or else its logs have committed."""
         name = info.external_jobid
+        # A lock makes a mount with --max-age forget the listings that it made before the commit.
+        with contextlib.suppress(FileNotFoundError), (self.folder / f"{name}.json").open() as description:
+            fcntl.flock(description, fcntl.LOCK_SH)
         result = json.loads((self.folder / name / "part-00000").read_text())
         self.forget(name)
         if result["succeeded"]:

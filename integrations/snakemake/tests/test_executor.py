@@ -537,15 +537,15 @@ def run_as(workflow, user, code=0):
     cluster, key = workflow.cluster, workflow.signals / f"{user}.toml"
     cluster.run("pactfs", "user", "add", user, "--out", key)
     cluster.run("pactfs", "chown", user, f"/{workflow.folder.name}")
-    files = cluster.folder / user
-    files.mkdir()
-    mount = cluster.start("pactfs", "mount", "--cluster", key, files, stdout=None)
-    try:
-        eventually(files.is_mount)
+    with cluster.another_mount("--cluster", key) as files:
         return Workflow(cluster, files / workflow.folder.name).run("--pactfs-cluster", key, code=code)
-    finally:
-        mount.terminate()
-        mount.wait()
+
+
+def test_a_mount_that_remembers_listings_shows_each_jobs_outputs(workflow):
+    workflow.write('rule all:\n    input: "a.o", "b.o"\nrule make:\n    output: touch("{name}.o")\n    shell: "true"\n')
+    with workflow.cluster.another_mount("--max-age", "1min") as files:
+        Workflow(workflow.cluster, files / workflow.folder.name).run()
+    assert workflow.names() == ["a.o", "b.o"]
 
 
 def test_a_removal_does_not_pass_over_a_file_that_the_submitter_may_not_read(workflow):

@@ -139,6 +139,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   public void abortTask(TaskAttemptContext attempt) {}
 
   @Override
+  @SuppressWarnings("try")
   public void commitJob(JobContext job, Seq<TaskCommitMessage> messages) {
     List<Move> moves = new ArrayList<>();
     CollectionConverters.asJava(messages).forEach(message -> moves.addAll(List.of((Move[]) message.obj())));
@@ -170,7 +171,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       requests.add(Request.createIfAbsent(output.resolve("_SUCCESS").inPactfs()));
     }
     requests.add(Request.removeIfPresent(staging.inPactfs()));
-    try (Batch batch = new Batch(job.getConfiguration())) {
+    try (MountRefresh refresh = new MountRefresh(staging); Batch batch = new Batch(job.getConfiguration())) {
       batch.transact(requests);
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
