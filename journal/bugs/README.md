@@ -514,6 +514,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [redirected-rewrite-still-shows-an-empty-file](redirected-rewrite-still-shows-an-empty-file.md) | A rewrite still showed an empty file beside a reader or a child |
 | [refusals-outgrow-a-frame](refusals-outgrow-a-frame.md) | Refusals of changes could outgrow a frame |
 | [refused-abort-leaves-work-to-commit](refused-abort-leaves-work-to-commit.md) | Work whose `abort` was refused was committed with the label's next transaction |
+| [refused-commit-jams-a-wal-database](refused-commit-jams-a-wal-database.md) | A refused commit keeps new connections out of a WAL database (open) |
 | [refused-forget-writes-datanode-off](refused-forget-writes-datanode-off.md) | A refused `forget` had written the datanode off all the same |
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
@@ -653,6 +654,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
+| [shutil-move-publishes-a-file-with-lost-writes](shutil-move-publishes-a-file-with-lost-writes.md) | Python's `shutil.move` put a file with lost writes in place |
 | [signal-to-srun-kills-the-steps-children](signal-to-srun-kills-the-steps-children.md) | A signal to `srun` killed the step's children |
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
@@ -706,6 +708,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
+| [sqlite-bulk-load-over-quota-ruins-the-database](sqlite-bulk-load-over-quota-ruins-the-database.md) | A load that synced nothing and met a quota ruined its SQLite database |
 | [sqlite-overwrites-a-transactions-row](sqlite-overwrites-a-transactions-row.md) | SQLite overwrote a row that a transaction had committed |
 | [sqlite-wal-confirms-a-refused-commit](sqlite-wal-confirms-a-refused-commit.md) | SQLite in WAL mode confirmed a commit that a quota had refused |
 | [sqlite-wal-on-two-mounts-loses-committed-rows](sqlite-wal-on-two-mounts-loses-committed-rows.md) | SQLite in WAL mode lost rows on two mounts |

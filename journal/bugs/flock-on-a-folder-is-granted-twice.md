@@ -13,7 +13,7 @@
 It also missed detached jobs, and a lock's second holder in a row was neither fenced nor committed. A second try bounded the waits and failed every later call. That turned the hangs into errors, but lost 17 of 50 updates in our own test.
 
 One way is left to try. A helper's own `flock` on the folder makes `flock -n` fail and `flock` wait, and `/proc/locks` names the waiter. The mount could hold one from each `open` until it has the cluster's.
-Then `LOCK_NB` would also fail when nobody has the lock.
+Then `LOCK_NB` would also fail when nobody has the lock, so `flock -n FOLDER` would never succeed. The mount would also have to open every folder that a program opens, and poll `/proc/locks` meanwhile. For those reasons it was not built.
 
 **Test.** `bugs/open/flock-on-a-folder-is-granted-twice`.
 

@@ -49,6 +49,7 @@ impl Tree {
             }
         };
         while next()?.is_some() {
+            self.commit_journal(node).await?;
             self.break_off_if_unsound(node).await;
             let turn = node.shared.turn.lock().await;
             let Some(layer) = next()? else { break };
@@ -346,7 +347,7 @@ impl Tree {
         Ok(())
     }
 
-    fn set_back(&self, node: &Node, fault: FuseError) -> FuseError {
+    pub fn set_back(&self, node: &Node, fault: FuseError) -> FuseError {
         node.state.lock().setback = Some((Instant::now(), fault));
         fault
     }

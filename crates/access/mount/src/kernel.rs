@@ -508,8 +508,7 @@ impl KernelRequests {
 
     pub async fn link(&self, request: &Call, ino: INodeNo, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
         let (node, link) = (self.tree.node(ino)?, self.link_at(parent, name)?);
-        let is_retry = self.tree.threads.end_path(request.thread).is_some();
-        self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link, is_retry).await)?;
+        self.answer(request, self.tree.link(&*self.changer(request).await?, &node, &link, request.thread).await)?;
         Ok(self.entry(&node))
     }
 
@@ -553,7 +552,7 @@ impl KernelRequests {
         if hides_snapshots && self.tree.nodes.lock().at(&new).is_none() {
             return Err(READ_ONLY.into());
         }
-        Ok(self.tree.rename(&*self.changer(request).await?, &old, &new, flags.is_empty()).await?)
+        Ok(self.tree.rename(&*self.changer(request).await?, &old, &new, flags.is_empty(), request.thread).await?)
     }
 
     pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, FopenFlags)> {
@@ -623,6 +622,9 @@ impl KernelRequests {
             return Ok(());
         }
         let file = self.tree.file(handle)?;
+        if !file.access.write {
+            return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(node.inode))?);
+        }
         self.tell(&file, self.tree.commit(&node).await)?;
         Ok(file.check_may_write()?)
     }

@@ -2,6 +2,8 @@
 //!
 //! Its writer is told by a `write`, an `fsync` or an unlock. But many programs never check `close`. So whoever next renames or
 //! links the file, or renames a folder above it, is told instead. Only emptying or removing the file undoes the damage.
+//!
+//! Some libraries take a refused rename as their cue to copy. So the process that was refused cannot read the file either.
 
 use std::sync::Arc;
 
@@ -12,9 +14,14 @@ use rustc_hash::FxHashMap;
 
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
+use crate::processes::process_of;
 
 #[derive(Default)]
-pub struct Losses(Mutex<FxHashMap<InodeId, Vec<Loss>>>);
+pub struct Losses {
+    files: Mutex<FxHashMap<InodeId, Vec<Loss>>>,
+    /// The process that was last refused a new name for each file, and why.
+    refusals: Mutex<FxHashMap<InodeId, (Option<u32>, FuseError)>>,
+}
 
 struct Loss {
     node: Arc<Node>,
@@ -31,7 +38,7 @@ impl Loss {
 
 impl Losses {
     pub fn add(&self, node: Arc<Node>, fault: FuseError) {
-        let mut files = self.0.lock();
+        let mut files = self.files.lock();
         let losses = files.entry(node.inode).or_default();
         losses.retain(Loss::is_untold);
         losses.push(Loss { node, fault, is_outlived: false });
@@ -39,35 +46,55 @@ impl Losses {
 
     /// For a file that has been emptied or removed.
     pub fn forget(&self, file: InodeId) {
-        self.0.lock().remove(&file);
+        self.files.lock().remove(&file);
+        self.refusals.lock().remove(&file);
     }
 
     /// For a node that is about to move on.
     pub fn outlive(&self, node: &Node) {
-        for loss in self.0.lock().get_mut(&node.inode).into_iter().flatten() {
+        for loss in self.files.lock().get_mut(&node.inode).into_iter().flatten() {
             loss.is_outlived |= std::ptr::eq(&*loss.node, node) && loss.is_untold();
         }
-        self.0.lock().entry(node.inode).and_modify(|losses| losses.retain(Loss::is_untold));
+        self.files.lock().entry(node.inode).and_modify(|losses| losses.retain(Loss::is_untold));
     }
 
     /// For a file or folder that is to get a new name. If this fails, the losses count as told.
-    pub fn tell_of(&self, node: &Node) -> Result<()> {
-        let mut files = self.0.lock();
+    pub fn tell_of(&self, node: &Node, thread: u32) -> Result<()> {
+        let mut files = self.files.lock();
         let mut losses = files.remove(&node.inode).unwrap_or_default();
         if let Some(Ok(folder)) = (node.kind == Kind::Dir && !files.is_empty()).then(|| node.path()) {
             let folder = format!("{folder}/");
             let is_below = |loss: &Loss| loss.node.path().is_ok_and(|path| path.as_str().starts_with(&folder));
             losses.extend(files.extract_if(|_, losses| losses.iter().any(is_below)).flat_map(|(_, losses)| losses));
         }
-        // The kernel would take `ESTALE` as its cue to try again.
-        let untold = losses.iter().find(|loss| loss.is_untold());
-        untold.map_or(Ok(()), |loss| Err(if loss.fault == FuseError::STALE { FuseError::IO } else { loss.fault }))
+        losses.retain(Loss::is_untold);
+        self.refusals.lock().remove(&node.inode);
+        losses.iter().for_each(|loss| self.note_refusal(loss.node.inode, thread, loss.fault));
+        losses.first().map_or(Ok(()), |loss| Err(for_a_path(loss.fault)))
+    }
+
+    pub fn note_refusal(&self, file: InodeId, thread: u32, fault: FuseError) {
+        self.refusals.lock().insert(file, (process_of(thread), for_a_path(fault)));
+    }
+
+    pub fn check_may_read(&self, file: InodeId, process: Option<u32>) -> Result<()> {
+        self.refusals.lock().get(&file).filter(|it| it.0 == process).map_or(Ok(()), |it| Err(it.1))
+    }
+
+    /// For one who asks whether what others have written is saved, as `sync FILE` does. They are still to be told.
+    pub fn check_none_untold(&self, file: InodeId) -> Result<()> {
+        self.files.lock().get(&file).into_iter().flatten().find(|it| it.is_untold()).map_or(Ok(()), |it| Err(it.fault))
     }
 
     /// One that no call has reported, not even a `close`.
     pub fn unreported(&self) -> Option<(Arc<Node>, FuseError)> {
-        let files = self.0.lock();
+        let files = self.files.lock();
         let loss = files.values().flatten().find(|it| it.is_untold() && !it.node.state.lock().has_failed_a_close)?;
         Some((loss.node.clone(), loss.fault))
     }
+}
+
+/// The kernel would take `ESTALE` as its cue to try again.
+fn for_a_path(fault: FuseError) -> FuseError {
+    if fault == FuseError::STALE { FuseError::IO } else { fault }
 }

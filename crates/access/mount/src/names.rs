@@ -216,11 +216,11 @@ impl Tree {
         }
     }
 
-    pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link, is_retry: bool) -> Result<()> {
-        if !is_retry {
+    pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link, thread: u32) -> Result<()> {
+        if self.threads.end_path(thread).is_none() {
             self.check_trusted_name(tenant, node).await?;
         }
-        self.commit_for_new_name(node).await?;
+        self.commit_for_new_name(node, thread).await?;
         let mut targets = known_paths(node);
         for _ in 0..TRIES_MAX {
             let target = if targets.is_empty() { self.find(tenant, node).await? } else { targets.remove(0) };
@@ -264,7 +264,7 @@ impl Tree {
     }
 
     /// Whoever links or renames a file into place means its bytes to be there first. The kernel holds the file's lock.
-    async fn commit_for_new_name(self: &Arc<Self>, node: &Arc<Node>) -> Result<()> {
+    async fn commit_for_new_name(self: &Arc<Self>, node: &Arc<Node>, thread: u32) -> Result<()> {
         node.state.lock().seal();
         for version in self.versions_of(node).iter().filter(|_| node.kind == Kind::File) {
             // Its lock is not held, so an append may be under way. Told that it is stale, the kernel tries again.
@@ -275,12 +275,15 @@ impl Tree {
                 let state = version.state.lock();
                 state.is_dirty() || (state.has_untold_loss() && state.has_writers())
             };
-            if is_awaited {
-                self.commit(version).await?;
+            if is_awaited && let Err(fault) = self.commit(version).await {
+                if version.state.lock().loss.is_some() {
+                    self.losses.note_refusal(node.inode, thread, fault);
+                }
+                return Err(fault);
             }
         }
         // Its writer may have exited without hearing of the loss, so this caller is told instead.
-        self.losses.tell_of(node)
+        self.losses.tell_of(node, thread)
     }
 
     /// With a maximum age a lookup may have asked nobody, and the cluster will not hear of the name that it went by.
@@ -331,10 +334,17 @@ impl Tree {
         self.take_name(link, remove).await
     }
 
-    pub async fn rename(self: &Arc<Self>, tenant: &Tenant, old: &Link, new: &Link, replace: bool) -> Result<()> {
+    pub async fn rename(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        old: &Link,
+        new: &Link,
+        replace: bool,
+        thread: u32,
+    ) -> Result<()> {
         let moved = self.nodes.lock().at(old);
         if let Some(moved) = &moved {
-            self.commit_for_new_name(moved).await?;
+            self.commit_for_new_name(moved, thread).await?;
         }
         let rename = async |first: Step| {
             let _paths = match moved.as_ref().is_some_and(|moved| moved.kind == Kind::Dir) {

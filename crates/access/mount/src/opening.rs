@@ -41,6 +41,9 @@ impl Tree {
             return Err(FuseError::STALE);
         }
         if opening.access.read {
+            if !opening.access.write {
+                self.losses.check_may_read(node.inode, opening.process)?;
+            }
             drop(node.purging.lock().await);
         }
         let shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };

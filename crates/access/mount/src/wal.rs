@@ -6,6 +6,7 @@
 //!
 //! SQLite ignores the result of its unlocks in this mode, and may be set to sync nothing. It expects a full disk to fail a `write`.
 //! So a commit frame is written through, and the log is not emptied, begun again or removed until the database has committed.
+//! The latter goes for a rollback journal too, which must also commit before the pages that it can restore.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use fuser::Errno;
 use crate::fault::{FuseError, Result};
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
-use crate::reloading::Obstacle;
+use crate::reloading::{Obstacle, SQLITE_LOCK_BYTES};
 use crate::tree::Tree;
 
 /// SQLite calls it the dead man's switch.
@@ -24,6 +25,8 @@ pub const CONNECTED_BYTE: u64 = 128;
 const FIRST_LOCK_BYTE: u64 = 120;
 /// A frame is written as its header and then its page. The second word of a header is zero unless the frame ends a transaction.
 const FRAME_HEADER_BYTES: usize = 24;
+const LOG: &str = "-wal";
+const JOURNAL: &str = "-journal";
 
 /// The database whose index this node is, if SQLite would lock that range of it.
 pub fn database_of(node: &Node, range: &Range<u64>) -> Option<Link> {
@@ -32,23 +35,46 @@ pub fn database_of(node: &Node, range: &Range<u64>) -> Option<Link> {
     Some(Link { folder, name: name.strip_suffix("-shm")?.to_owned() })
 }
 
+impl Node {
+    fn is_locked_by_sqlite(&self) -> bool {
+        self.relied_on().iter().any(|(_, range)| SQLITE_LOCK_BYTES.contains(&range.start))
+    }
+}
+
 impl Tree {
-    /// The nodes that are open for writing of the locked database whose log has this name.
-    fn database_of_log(&self, log: &Link) -> Vec<Arc<Node>> {
-        let Some(name) = log.name.strip_suffix("-wal").filter(|_| !self.is_transaction) else { return Vec::new() };
-        let link = Link { folder: log.folder.clone(), name: name.to_owned() };
-        let mut files = Vec::from_iter(self.open_files.lock().values().filter(|it| it.was_opened_as(&link)).cloned());
-        files.retain(|it| it.may_store() && it.node.state.lock().stat.links > 0 && !it.lock_owners().is_empty());
+    /// The nodes that are locked, and open for writing, of the database whose log or journal has this name.
+    fn database_of_log(&self, log: &Link, ending: &str) -> Vec<Arc<Node>> {
+        let Some(name) = log.name.strip_suffix(ending).filter(|_| !self.is_transaction) else { return Vec::new() };
+        let mut files = self.writers_by(&Link { folder: log.folder.clone(), name: name.to_owned() });
+        files.retain(|it| it.node.is_locked_by_sqlite() && it.node.state.lock().stat.links > 0);
         files.iter().map(|it| it.node.clone()).collect()
+    }
+
+    fn writers_by(&self, name: &Link) -> Vec<Arc<OpenFile>> {
+        self.open_files.lock().values().filter(|it| it.access.write && it.was_opened_as(name)).cloned().collect()
     }
 
     /// Call this before a file loses its first bytes or its name.
     pub async fn commit_checkpoint(self: &Arc<Self>, log: &Link) -> Result<()> {
-        for database in self.database_of_log(log) {
+        for database in [LOG, JOURNAL].map(|ending| self.database_of_log(log, ending)).concat() {
             database.state.lock().seal();
             self.commit(&database).await?;
         }
         Ok(())
+    }
+
+    /// Call this before any layer commits.
+    pub async fn commit_journal(self: &Arc<Self>, node: &Node) -> Result<()> {
+        if self.is_transaction || !node.is_locked_by_sqlite() {
+            return Ok(());
+        }
+        let journals = node.names().into_iter().map(|it| Link { name: it.name + JOURNAL, ..it });
+        let journal = journals.flat_map(|it| self.writers_by(&it)).max_by_key(|it| it.handle.0);
+        let Some(journal) = journal.filter(|it| !it.appends && !it.node.is_locked_by_sqlite()) else { return Ok(()) };
+        journal.node.state.lock().seal();
+        let Err(fault) = Box::pin(self.commit(&journal.node)).await else { return Ok(()) };
+        let is_lost = journal.node.state.lock().loss.is_some();
+        Err(if is_lost { self.lose_to(node, fault) } else { self.set_back(node, fault) })
     }
 
     /// Call this after each write has been taken.
@@ -56,7 +82,8 @@ impl Tree {
         let is_header = data.len() == FRAME_HEADER_BYTES && data[4..8] != [0; 4];
         let is_page = file.has_begun_last_frame.swap(is_header, Ordering::Relaxed);
         // A header can be written again after its page, with a new checksum.
-        if (is_header || is_page) && file.opened_as.as_ref().is_some_and(|it| !self.database_of_log(it).is_empty()) {
+        if (is_header || is_page) && file.opened_as.as_ref().is_some_and(|it| !self.database_of_log(it, LOG).is_empty())
+        {
             file.node.state.lock().seal();
             // The kernel will keep the old size if this fails, so the node is of no more use.
             self.commit(&file.node).await.inspect_err(|&fault| self.lose(&file.node, fault))?;

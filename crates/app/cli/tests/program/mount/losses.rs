@@ -172,3 +172,21 @@ fn appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not() {
     let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
     assert_eq!(said, "EIO\n0 0abc\n");
 }
+
+#[test]
+fn a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy() {
+    let program = r#"
+        import shutil
+        sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
+        for lost, moved, target, closes in ("a", "a", "f", True), ("b", "b", "f", False), ("d/c", "d", "e", True):
+            os.write(file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            assert attempt(os.close, file if closes else os.dup(file)) == "EDQUOT"
+            with open(f"here/{lost}") as reader:
+                print(attempt(os.fsync, reader), end=" ")
+            try:
+                shutil.move(f"here/{moved}", f"here/{target}")
+            except OSError:
+                print(os.path.exists(f"here/{lost}"), open("here/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EDQUOT True 0\n".repeat(3));
+}

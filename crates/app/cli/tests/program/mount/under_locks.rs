@@ -309,3 +309,26 @@ fn a_wal_database_keeps_the_rows_that_it_has_confirmed_though_a_quota_refuses_it
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "True True\n".repeat(4));
 }
+
+/// The change of mode commits the first pages, as five seconds would.
+#[test]
+fn a_load_that_syncs_nothing_and_meets_a_quota_can_be_rolled_back() {
+    let program = r#"
+        import sqlite3
+        for mode in "delete", "truncate", "persist":
+            sh(f"mkdir here/{mode}; pactfs quota set --folder /{mode} --bytes 8MiB")
+            db = sqlite3.connect(f"here/{mode}/db", isolation_level=None)
+            load = lambda kind, rows: db.executemany("insert into t values (randomblob(8), ?, randomblob(500))", [[kind]] * rows)
+            db.executescript("create table t (k primary key, kind, b) without rowid; begin")
+            load("old", 2000)
+            db.executescript(f"pragma synchronous = off; pragma journal_mode = {mode}; begin")
+            load("new", 6000), os.chmod(f"here/{mode}/db", 0o640), db.execute("pragma cache_size = -64000")
+            try:
+                load("new", 9000), db.execute("commit")
+            except sqlite3.Error:
+                db.close()
+            sh(f"pactfs quota set --folder /{mode} --bytes none")
+            print(*sqlite3.connect(f"here/{mode}/db").execute("select kind, count(*) from t group by 1"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "('old', 2000)\n".repeat(3));
+}
