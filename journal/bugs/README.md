@@ -18,6 +18,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
+| [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
 | [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader fails when another user leaves a group (open) |
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
@@ -109,6 +110,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
 | [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
 | [copies-split-hard-linked-fifos-and-links](copies-split-hard-linked-fifos-and-links.md) | Copies split hard-linked FIFOs and symbolic links |
+| [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` took its coding and copies from the new folder |
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
@@ -176,6 +178,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
+| [failed-import-exits-1-after-replacing-files](failed-import-exits-1-after-replacing-files.md) | An import that had replaced files said that nothing was changed |
 | [failed-job-destroys-moved-files](failed-job-destroys-moved-files.md) | A failed job destroyed older files that its tasks had moved into its output |
 | [failed-jobs-statuses-use-up-reserve](failed-jobs-statuses-use-up-reserve.md) | The final statuses of failed jobs used up the namenodes' reserve |
 | [failed-prune-drops-the-sound-points](failed-prune-drops-the-sound-points.md) | A `prune` that failed had already dropped the sound points |
@@ -391,6 +394,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mended-skipped-sample-leaves-job-up-to-date](mended-skipped-sample-leaves-job-up-to-date.md) | A job with skipped maps stayed up to date when their files were mended |
 | [merged-parent-makes-job-stale](merged-parent-makes-job-stale.md) | An undisturbed job was stale, if one task's missing parents were merged with a folder that another moved there |
 | [metadata-backup-among-the-newest-loses-its-blocks](metadata-backup-among-the-newest-loses-its-blocks.md) | `admin backup --keep 3` freed the second newest backup |
+| [metadata-backup-into-its-own-cluster](metadata-backup-into-its-own-cluster.md) | `admin backup` wrote into the cluster that it was to save |
 | [million-pieces-cannot-be-copied](million-pieces-cannot-be-copied.md) | A file of over a million scattered pieces could not be copied |
 | [missing-slash-loses-results](missing-slash-loses-results.md) | What a task wrote to `$PACTFS_OUT` with no slash was thrown away |
 | [mixed-workers-show-commands](mixed-workers-show-commands.md) | A worker that may not mount showed its tasks the commands of one that may |
@@ -415,6 +419,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [new-site-path-leaves-jobs-up-to-date](new-site-path-leaves-jobs-up-to-date.md) | A job stayed up to date though a new site path had cut the links that it read through |
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
+| [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user while the cluster is down leaves her scripts running (open) |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
@@ -428,6 +433,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
+| [one-damaged-manifest-hides-all-points](one-damaged-manifest-hides-all-points.md) | One damaged manifest kept `backup list` from showing any point |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
 | [one-late-timer-ends-a-short-reads-hedging](one-late-timer-ends-a-short-reads-hedging.md) | A short read stopped watching a paused datanode after one late timer |
@@ -577,6 +583,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
+| [resumed-copy-mixes-two-snapshots-attributes](resumed-copy-mixes-two-snapshots-attributes.md) | A resumed `cp --at -r` kept another snapshot's extended attributes |
 | [resumed-data-hides-change-to-replacement](resumed-data-hides-change-to-replacement.md) | A resumed job's `data` hides some changes to what the job put in another thing's place |
 | [resumed-data-hides-mended-file](resumed-data-hides-mended-file.md) | A resumed job read the old bytes of a file that both it and others had changed |
 | [resumed-data-hides-others-changes](resumed-data-hides-others-changes.md) | A resumed job's `data` hid what others had done |
@@ -806,6 +813,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
 | [wal-database-made-again-is-refused](wal-database-made-again-is-refused.md) | A WAL database that was made again was refused |
 | [wal-reader-answers-from-the-past-after-a-pause](wal-reader-answers-from-the-past-after-a-pause.md) | A WAL connection answered from the past after a pause |
+| [whole-restore-leaves-a-closed-root-open](whole-restore-leaves-a-closed-root-open.md) | Restoring everything left a closed root open |
 | [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
 | [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |

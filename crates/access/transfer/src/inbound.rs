@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Seek};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Files, Staged};
-use pactfs_types::coding::Coding;
 use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt, XattrChange};
-use pactfs_types::{Error, FsPath, User};
+use pactfs_types::{Error, ErrorKind, FsPath, User};
 
 use crate::compare::have_same_bytes;
 use crate::facts::Facts;
 use crate::listing::Listing;
 use crate::local::LocalTree;
-use crate::stored::StoredTree;
+use crate::stored::{StoredTree, facts};
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
@@ -28,8 +28,8 @@ pub struct StoredDestination {
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
-    /// What a new folder gets where the tree is made. One that asked for more keeps that, as with `cp -r`.
-    pub copies_min: u8,
+    /// The transactions that were begun, less those that are known to have changed nothing.
+    pub possible_commits: AtomicU64,
     pub progress: ProgressBar,
 }
 
@@ -55,6 +55,16 @@ pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group, copies }:
     }
 }
 
+/// `change`, and what gives a copy from a snapshot its original's number of copies and coding, whatever its folder has.
+pub fn with_redundancy_of(original: &Facts, change: AttributeChange) -> AttributeChange {
+    match original.kind {
+        Kind::File | Kind::Dir => {
+            AttributeChange { copies: Some(original.copies), coding: Some(original.coding), ..change }
+        }
+        _ => change,
+    }
+}
+
 impl DestinationTree for StoredDestination {
     async fn list(&self, folder: &TreeFolder) -> Result<Listing> {
         self.tree.list(folder).await
@@ -66,6 +76,10 @@ impl DestinationTree for StoredDestination {
 
     fn is_anothers(&self, copy: &Facts) -> bool {
         !self.user.superuser && copy.owner != self.user.name
+    }
+
+    fn copies_unlisted_attributes(&self) -> bool {
+        matches!(self.origin, Origin::Snapshot { .. })
     }
 
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
@@ -92,7 +106,7 @@ impl DestinationTree for StoredDestination {
             }
             change.commit().await
         };
-        Ok(self.tree.files.atomically(commit).await?)
+        self.counted(self.tree.files.atomically(commit)).await
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
@@ -104,14 +118,22 @@ impl DestinationTree for StoredDestination {
             step.extend(extras);
             step.push(Op::SetAttributes { path: self.tree.path(&path)?, change: attribute_change(stamp) });
         }
-        Ok(self.tree.files.run(step).await.map(drop)?)
+        self.counted(self.tree.files.run(step)).await.map(drop)
     }
 }
 
 impl StoredDestination {
     pub fn stamp(&self, original: &Facts) -> CopyAttributes {
-        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
-        CopyAttributes { copies, ..stamp_by(&self.user, original) }
+        stamp_by(&self.user, original)
+    }
+
+    async fn counted<T>(&self, transaction: impl Future<Output = Result<T, Error>>) -> Result<T> {
+        self.possible_commits.fetch_add(1, Ordering::Relaxed);
+        let outcome = transaction.await;
+        if outcome.as_ref().is_err_and(|error| error.kind != ErrorKind::Unknown) {
+            self.possible_commits.fetch_sub(1, Ordering::Relaxed);
+        }
+        Ok(outcome?)
     }
 
     /// The snapshot that has the origin's name now, if the origin is one and it is listed.
@@ -120,16 +142,19 @@ impl StoredDestination {
         Ok(self.tree.files.snapshots().await?.into_iter().find(|snapshot| snapshot.name == *name))
     }
 
-    /// What gives a folder its original's coding and extended attributes, which only a snapshot has. It changes the mode.
+    /// What gives a folder its original's redundancy and extended attributes, which only a snapshot has, in place of any
+    /// that an earlier run gave it. It changes the mode.
     pub async fn extras_of(&self, below: &str) -> Result<Vec<Op>> {
         let Origin::Snapshot { name, top } = &self.origin else { return Ok(Vec::new()) };
         let source = StoredTree::new(&self.tree.files.at(name), top.clone());
         let (from, path) = (source.path(below)?, self.tree.path(below)?);
-        let (stat, xattrs) = futures::try_join!(source.files.stat(&from), source.files.xattrs(&from))?;
-        let coding = Some(stat.coding).filter(|&coding| coding != Coding::None);
-        let change = AttributeChange { mode: Some(0o700), coding, ..Default::default() };
-        let set = |(name, value)| Op::ChangeXattr { path: path.clone(), name, change: XattrChange::Set(value) };
-        Ok([Op::SetAttributes { path: path.clone(), change }].into_iter().chain(xattrs.into_iter().map(set)).collect())
+        let (stat, xattrs, earlier) =
+            futures::try_join!(source.files.stat(&from), source.files.xattrs(&from), self.tree.files.xattrs(&path))?;
+        let change = with_redundancy_of(&facts(stat), AttributeChange { mode: Some(0o700), ..Default::default() });
+        let removals = earlier.into_keys().map(|name| (name, XattrChange::Remove));
+        let changes = removals.chain(xattrs.into_iter().map(|(name, value)| (name, XattrChange::Set(value))));
+        let changes = changes.map(|(name, change)| Op::ChangeXattr { path: path.clone(), name, change });
+        Ok([Op::SetAttributes { path: path.clone(), change }].into_iter().chain(changes).collect())
     }
 
     async fn add(
@@ -168,8 +193,12 @@ impl StoredDestination {
             }
         };
         let copies = task.copies.filter(|_| original.kind == Kind::File);
-        let stamp = CopyAttributes { copies, ..self.stamp(original) };
-        change.push(Op::SetAttributes { path, change: attribute_change(stamp) });
+        let stamp = attribute_change(CopyAttributes { copies, ..self.stamp(original) });
+        let stamp = match self.origin {
+            Origin::Local(_) => stamp,
+            Origin::Snapshot { .. } => with_redundancy_of(original, stamp),
+        };
+        change.push(Op::SetAttributes { path, change: stamp });
         Ok(())
     }
 

@@ -42,11 +42,11 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
 use pactfs_types::op::{AttributeChange, Kind, Op, SYSTEM_FOLDER, Stat};
-use pactfs_types::{ErrorKind, FsPath, InodeId, User};
+use pactfs_types::{Error, ErrorKind, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
+use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by, with_redundancy_of};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
@@ -78,12 +78,22 @@ pub async fn import(
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
-        copies_min: 0,
+        possible_commits: 0.into(),
         progress: progress.clone(),
     };
-    match client.exists(path).await? {
-        true => mirror(&source, &inbound, false, unchanged, progress).await,
-        false => stage(&source, inbound, &[], unchanged, progress).await,
+    if !client.exists(path).await? {
+        return stage(&source, inbound, &[], unchanged, progress).await;
+    }
+    match mirror(&source, &inbound, false, unchanged, progress).await {
+        Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
+            // A refusal speaks of its own batch alone.
+            let why = format!("{error:#}").replace(" Nothing was changed.", "");
+            Err(Error::unknown(format!(
+                "the import stopped, and may have copied or replaced some files in {path}: {why}"
+            ))
+            .into())
+        }
+        outcome => outcome,
     }
 }
 
@@ -100,7 +110,7 @@ pub async fn revive_tree(
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
     let parents = parents_as_they_were(&source.files, to, &user).await?;
-    let inbound = StoredDestination { tree, origin, user, copies_min: 0, progress: progress.clone() };
+    let inbound = StoredDestination { tree, origin, user, possible_commits: 0.into(), progress: progress.clone() };
     stage(&source, inbound, &parents, Unchanged::SameBytes, progress).await
 }
 
@@ -127,7 +137,8 @@ async fn parents_as_they_were(past: &Files, path: &FsPath, user: &User) -> Resul
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
     let recursive = original.kind == Kind::Symlink;
-    let change = attribute_change(stamp_by(&client.whoami().await?, &facts(original)));
+    let original = facts(original);
+    let change = with_redundancy_of(&original, attribute_change(stamp_by(&client.whoami().await?, &original)));
     client
         .run(vec![
             Op::CloneAt { snapshot, from, to: to.clone(), recursive },
@@ -189,10 +200,10 @@ async fn stage(
 ) -> Result<Tally> {
     let snapshot = inbound.snapshot().await?;
     let top = source.list(&TreeFolder::TOP).await?.itself;
-    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user).await?;
+    let is_import = matches!(inbound.origin, Origin::Local(_));
+    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user, is_import).await?;
     let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
-    let copies_min = tree.files.stat(&tree.top).await?.copies;
-    let inbound = StoredDestination { tree, copies_min, ..inbound };
+    let inbound = StoredDestination { tree, ..inbound };
     let stopped = || format!("the copy stopped, and its draft stays in {} for the next run", staging.folder);
     let tally = mirror(source, &inbound, true, unchanged, progress).await.with_context(stopped)?;
     let extras = inbound.extras_of("").await?;

@@ -180,6 +180,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     async fn compare(&self, mut comparison: Box<Comparison>) -> Result<Vec<Work>> {
         let Comparison { folder, stamp, copy, will_be_stamped, names } = &mut *comparison;
         let [originals, mut copies] = names.next()?;
+        let redoes_all = self.destination.copies_unlisted_attributes();
         let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
         let has_extra_copies = |it: &&Facts| it.kind == Kind::File && it.copies > copy.copies && !self.is_draft;
@@ -193,7 +194,8 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 }
                 ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
             }
-            let same = copy.as_ref().filter(|copy| copy.looks_like(&original) && !differing.contains(&name));
+            let same =
+                copy.as_ref().filter(|copy| !redoes_all && copy.looks_like(&original) && !differing.contains(&name));
             tasks.extend(self.decide(folder, &name, original, same)?.map(|deed| NameChange {
                 name,
                 copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.copies),
@@ -218,7 +220,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 CopyAttributes { mode: copy.mode, mtime_ns: copy.mtime_ns, owner: None, group: None, copies: None };
             self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
         }
-        let needs_stamp = !tasks.is_empty() || !stamp.is_on(copy);
+        let needs_stamp = redoes_all || !tasks.is_empty() || !stamp.is_on(copy);
         // The copies may need the room that these take.
         for removals in in_batches(tasks.extract_if(.., |task| matches!(task.deed, Deed::Remove)), |_| 0) {
             self.destination.perform(folder, removals).await?;

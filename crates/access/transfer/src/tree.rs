@@ -114,6 +114,10 @@ pub trait DestinationTree {
     fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes>;
     /// Whether it belongs to somebody else, who alone may change its mode.
     fn is_anothers(&self, copy: &Facts) -> bool;
+    /// Whether originals have attributes that no listing shows, so that no copy is known to be right already.
+    fn copies_unlisted_attributes(&self) -> bool {
+        false
+    }
     /// For each of these files in `folder`, whether it is known to have its original's bytes.
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;
     /// Whether a name that the original lacks is another run's unfinished file, and so is to be removed.

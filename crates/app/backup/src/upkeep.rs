@@ -74,7 +74,11 @@ impl Marker {
 
     /// Marks a point. With `checked`, it also reads the bytes of files that are not in that yet, and gives how many.
     async fn mark_point(&mut self, target: &Target, id: PointId, checked: Option<&Scratch>) -> Result<u64> {
-        self.begin(target.manifest(id).await?.tables);
+        self.mark(target, target.manifest(id).await?.tables, checked).await
+    }
+
+    async fn mark(&mut self, target: &Target, tables: PointTables, checked: Option<&Scratch>) -> Result<u64> {
+        self.begin(tables);
         let mut bytes_read = 0;
         while let Some(blobs) = self.advance(target).await? {
             let Some(checked) = checked else { continue };
@@ -100,13 +104,19 @@ pub async fn check_blobs(target: &Target, blobs: &[Blob]) -> Result<()> {
 /// The packs that some tables need. It fails as [`Damaged`] if one is missing.
 pub async fn needed_packs(target: &Target, tables: PointTables) -> Result<HashSet<PackId>> {
     let mut marker = Marker::default();
-    marker.begin(tables);
-    while marker.advance(target).await?.is_some() {}
+    marker.mark(target, tables, None).await?;
     let stored = stored_packs(target, BTreeSet::from_iter(marker.packs.iter().map(|pack| pack.run))).await?;
     match marker.packs.difference(&stored).next() {
         Some(pack) => Err(target.store.damaged(&pack.name(), "is missing")),
         None => Ok(marker.packs),
     }
+}
+
+/// The same, but it reads all that the tables need, and also fails if a sum is wrong.
+pub async fn verified_packs(target: &Target, tables: PointTables) -> Result<HashSet<PackId>> {
+    let mut marker = Marker::default();
+    marker.mark(target, tables, Some(&Scratch::new()?)).await?;
+    Ok(marker.packs)
 }
 
 pub async fn stored_packs(target: &Target, runs: impl IntoIterator<Item = PointId>) -> Result<HashSet<PackId>> {
@@ -254,6 +264,7 @@ impl PruningPlan {
     }
 
     async fn has_dropped_nothing(&self, target: &Target) -> Result<bool> {
-        Ok(self.dropped.is_empty() || self.dropped.is_subset(&target.points().await?.iter().map(|it| it.id).collect()))
+        Ok(self.dropped.is_empty()
+            || self.dropped.is_subset(&target.points().await?.iter().flatten().map(|it| it.id).collect()))
     }
 }

@@ -34,7 +34,7 @@ pub struct Backup {
     pub jobs: Option<(JobClient, u64)>,
     /// How often the caller means to make a point.
     pub every: Option<Duration>,
-    /// Builds on nothing that the target has.
+    /// Builds on no point, and on a draft only once that has been verified.
     pub is_afresh: bool,
     /// Compares every name, besides asking the cluster which have changed.
     pub compares_all: bool,

@@ -18,7 +18,7 @@ use crate::stored::objects::{PackId, PointId};
 use crate::stored::rows::name_key;
 use crate::stored::store::Damaged;
 use crate::stored::table::PagedTable;
-use crate::upkeep::{delete_packs, needed_packs};
+use crate::upkeep::{delete_packs, needed_packs, verified_packs};
 
 /// These bound a round's memory, and the work that a kill can waste.
 const ROUND_NAMES_MAX: usize = 50_000;
@@ -132,7 +132,12 @@ impl Run<'_> {
         warn: impl Fn(&str),
     ) -> Result<Option<PointDraft>> {
         let (target, id) = (&self.sender.target, self.sender.run);
-        let (draft, needed) = match needed_packs(target, draft.map(|it| it.tables).unwrap_or_default()).await {
+        let needed = match draft {
+            // It is the remedy for damage, and so trusts no byte in the target.
+            Some(draft) if self.is_afresh => verified_packs(target, draft.tables).await,
+            _ => needed_packs(target, draft.map(|it| it.tables).unwrap_or_default()).await,
+        };
+        let (draft, needed) = match needed {
             Err(error) if error.is::<Damaged>() => (None, HashSet::new()),
             needed => (draft, needed?),
         };

@@ -135,11 +135,15 @@ impl Target {
         Ok(point)
     }
 
-    /// Oldest first.
-    pub async fn points(&self) -> Result<Vec<Point>> {
+    /// Oldest first, with an error in place of each whose manifest cannot be read.
+    pub async fn points(&self) -> Result<Vec<Result<Point>>> {
         let read = |id| {
             let target = self.clone();
-            async move { target.unless_pruned(id, target.manifest(id).await).await }
+            async move {
+                // A target that is out of reach fails the whole, since its catalog cannot be read either.
+                let read = target.manifest(id).await;
+                Ok((read.is_ok() || target.catalog().await?.points.contains(&id)).then_some(read))
+            }
         };
         let points = crate::tasks::run_all(16, self.catalog().await?.points.into_iter().map(read)).await?;
         Ok(points.into_iter().flatten().collect())

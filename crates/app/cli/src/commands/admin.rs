@@ -214,8 +214,12 @@ async fn await_drained(client: &Client, is_meant: impl Fn(&DatanodeInfo) -> bool
             }
         }
     };
-    let begun =
-        |error| Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})"));
+    let begun = |error: anyhow::Error| match error.downcast_ref::<Error>() {
+        Some(refusal) if !refusal.kind.ends_transaction() => {
+            Error::unknown(format!("{refusal}; `pactfs df` shows which datanodes are still draining"))
+        }
+        _ => Error::unknown(format!("the drain has begun, and goes on; ask again to wait for it ({error:#})")),
+    };
     Ok(waiting.await.map_err(begun)?)
 }
 

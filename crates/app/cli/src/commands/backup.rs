@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use pactfs_backup::{Backup, BackupKey, Created, Point, PointId, Store, Target, TargetAddress};
 use pactfs_client::Client;
@@ -193,7 +193,8 @@ fn announce(context: &Context, Created { point, bytes_sent, bytes_sent_by_worker
         .announce(&report, || format!("point {} has {} files; {} sent", point.id, point.tables.files, size(bytes_sent)))
 }
 
-fn list(context: &Context, points: &[Point]) -> Result<()> {
+fn list(context: &Context, read: &[Result<Point>]) -> Result<()> {
+    let points = || read.iter().flatten();
     let to_json = |point: &Point| {
         json!({
             "point": point.id.to_string(),
@@ -204,10 +205,13 @@ fn list(context: &Context, points: &[Point]) -> Result<()> {
             "lineage": point.lineage.to_string(),
         })
     };
-    context.report(&Vec::from_iter(points.iter().map(to_json)), || {
-        let rows = points.iter().map(|it| row![it.id, time(it), it.tables.files, size(it.tables.bytes), it.lineage]);
+    context.report(&Vec::from_iter(points().map(to_json)), || {
+        let rows = points().map(|it| row![it.id, time(it), it.tables.files, size(it.tables.bytes), it.lineage]);
         table([row!["POINT", "TIME", "FILES", "SIZE", "LINEAGE"]].into_iter().chain(rows))
-    })
+    })?;
+    let failures = Vec::from_iter(read.iter().filter_map(|it| it.as_ref().err()).map(|error| format!("{error:#}")));
+    ensure!(failures.is_empty(), "some points cannot be listed:\n{}", failures.join("\n"));
+    Ok(())
 }
 
 fn time(point: &Point) -> impl std::fmt::Display {

@@ -120,6 +120,9 @@ impl MetadataBackupArgs {
 async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifest> {
     let (folder, file_name) = file.parent().zip(file.file_name()).context("it is not a file")?;
     let partial = tempfile::Builder::new().prefix(&format!("{}{PARTIAL}", file_name.display())).tempfile_in(folder)?;
+    // If the folder is in this cluster, by whatever mount, then the rows have this name.
+    partial.as_file().sync_all()?;
+    let own_name = partial.path().file_name().unwrap_or_default().as_encoded_bytes();
     let id = rand::random();
     let BackupResponse::Begun(manifest) = ask(client, BackupRequest::Begin { id, name: name.to_owned() }).await? else {
         bail!(UNEXPECTED)
@@ -128,6 +131,10 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
     let mut answer = ask(client, BackupRequest::Rows { id, after: None }).await?;
     loop {
         let BackupResponse::Rows(rows) = answer else { bail!(UNEXPECTED) };
+        ensure!(
+            !rows.iter().any(|row| row.key.ends_with(own_name)),
+            "its folder is stored in this very cluster, and would be lost with it; use another"
+        );
         let Some(last) = rows.last().map(|row| (row.key.clone(), row.end)) else { break };
         // The next page is asked for first, so that the coordinator reads it while this one is compressed.
         let ahead = ask(client, BackupRequest::Rows { id, after: Some(last) });

@@ -213,3 +213,19 @@ fn a_target_whose_name_begins_anothers_is_a_target_of_its_own() {
     cluster.sh("pactfs backup create 'vault on nas'; pactfs backup create vault");
     cluster.sh("pactfs backup forget vault; pactfs backup forget 'vault on nas'");
 }
+
+#[test]
+fn restoring_everything_beside_other_names_lets_no_outsider_in() {
+    let (lost, new) = (Cluster::new(), Cluster::new());
+    lost.sh(
+        "echo names | pactfs put - /patients; pactfs chown admin:lab /; pactfs chmod 750 /; pactfs backup create vault",
+    );
+    new.add_user("ada", "lab");
+    new.add_user("eve", "guests");
+    new.sh(&format!(
+        "pactfs chmod 755 /; pactfs mkdir /check; pactfs backup restore {}/vault",
+        lost.scratch().display()
+    ));
+    new.try_sh("pactfs --cluster eve.toml cat /patients").failed(1, "eve");
+    assert_eq!(new.sh("pactfs --cluster ada.toml cat /patients"), "names\n");
+}

@@ -116,6 +116,48 @@ fn a_draft_outlasts_its_run_and_pruning_but_is_not_used_once_a_pack_has_gone() {
 }
 
 #[test]
+fn a_run_afresh_goes_on_from_a_draft_only_if_its_bytes_are_sound() {
+    let cluster = Cluster::new();
+    let Some(_disk) = Mounted::small_disk(&cluster, "2m") else { return };
+    cluster.sh("head -c 100K /dev/urandom | pactfs put - /a; pactfs truncate --size 300GiB /a
+        head -c 1M /dev/urandom | pactfs put - /b");
+    let rot =
+        "echo rotten | dd of=$(find disk/vault/packs -size +99k -size -200k ! -name '*#*') bs=1 seek=9999 conv=notrunc";
+    for (damage, sent_kib) in [("true", 1024), (rot, 1124)] {
+        cluster.sh("rm -rf disk/vault; head -c 1M /dev/zero > disk/ballast");
+        drop(Background::create_until(&cluster, &["--afresh"], "waiting for the target"));
+        cluster.sh(&format!("rm disk/ballast; {damage}"));
+        assert_eq!(cluster.json("backup create disk/vault --afresh")["bytes_sent"], sent_kib << 10);
+        cluster.sh("pactfs backup verify disk/vault");
+    }
+}
+
+#[test]
+fn a_damaged_manifest_hides_no_other_point() {
+    let cluster = Cluster::new();
+    let [first, second, third] =
+        [(); 3].map(|()| cluster.json("backup create vault")["point"].as_str().unwrap().to_owned());
+    cluster
+        .try_sh(&format!("truncate -s 10 vault/points/{second}; pactfs backup list vault > listed"))
+        .failed(1, &second);
+    assert_eq!(cluster.sh("cut -d ' ' -f 1 listed"), format!("POINT\n{first}\n{third}\n"));
+}
+
+#[test]
+fn the_metadata_is_not_backed_up_into_its_own_cluster() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::new();
+    let _mounted = Mounted(&cluster);
+    cluster.sh("mkdir disk");
+    let _mount = Background(cluster.command(["mount", "disk"]).spawn().unwrap());
+    eventually("it is mounted", || cluster.try_sh("mountpoint disk").code == Some(0));
+    cluster.try_sh("pactfs admin backup disk/monday").failed(1, "this very cluster");
+    assert_eq!(cluster.sh("pactfs admin backup monday >&2; ls disk"), "");
+}
+
+#[test]
 fn a_target_with_no_byte_free_can_be_pruned_with_or_without_its_spare_room() {
     let cluster = Cluster::new();
     let Some(_disk) = Mounted::small_disk(&cluster, "1m") else { return };

@@ -1,5 +1,8 @@
 //! `import`, `export` and `cp --at`.
 
+use pactfs_client::{Client, Options};
+use pactfs_types::op::XattrChange;
+
 use crate::exiting::preload;
 use crate::support::{Cluster, random_bytes};
 
@@ -127,7 +130,7 @@ fn an_import_makes_no_hard_link_through_a_link_that_is_planted_meanwhile() {
         import.join().unwrap()
     });
     cluster.try_sh("pactfs cat /data/first/b").failed(1, "does not exist");
-    import.failed(1, "has been replaced");
+    import.failed(3, "has been replaced");
 }
 
 #[test]
@@ -196,16 +199,65 @@ fn a_link_in_a_snapshot_is_followed_as_cp_follows_one_and_never_replaces_its_fil
 }
 
 #[test]
-fn a_tree_from_a_snapshot_asks_for_as_many_copies_as_one_from_cp() {
+fn a_tree_from_a_snapshot_keeps_numbers_of_copies_that_cp_would_raise() {
     let cluster = Cluster::new();
     cluster.sh("pactfs mkdir -p /data/{more,fewer}; pactfs set-copies 4 /data; pactfs set-copies 5 /data/more
         pactfs set-copies 2 /data/fewer; pactfs snapshot create monday
         pactfs cp -r /data /copied; pactfs cp --at monday -r /data /revived");
-    for top in ["copied", "revived"] {
+    for (top, fewer) in [("copied", 3), ("revived", 2)] {
         let copies =
             ["", "/more", "/fewer"].map(|below| cluster.json(&format!("stat /{top}{below}"))["copies"].clone());
-        assert_eq!(copies, [4, 5, 3], "{top}");
+        assert_eq!(copies, [4, 5, fewer], "{top}");
     }
+}
+
+#[test]
+fn a_copy_from_a_snapshot_takes_neither_coding_nor_copies_from_its_folder() {
+    let cluster = Cluster::new();
+    cluster.sh("echo x | pactfs put - /archive/hot/file; pactfs set-copies 2 /archive/hot; pactfs set-copies 2 /archive/hot/file
+        pactfs set-coding 8+4 /archive; pactfs snapshot create then; pactfs rm -r /archive/hot
+        pactfs cp --at then -r /archive/hot /archive/hot; pactfs cp --at then /archive/hot/file /archive/alone");
+    for name in ["hot", "hot/file", "alone"] {
+        let stat = cluster.json(&format!("stat /archive/{name}"));
+        assert_eq!((&stat["copies"], &stat["coding"]), (&2.into(), &cluster.json("stat /")["coding"]), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draft_that_another_snapshot_has_left_gives_none_of_its_extended_attributes() {
+    let cluster = Cluster::new();
+    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+    cluster.add_user("ada", "lab");
+    cluster.sh("mkdir -p tree/below; : > tree/below/many; : > tree/empty; pactfs import tree /data; pactfs snapshot create monday");
+    for command in ["cp --at monday -r /data", "import tree"] {
+        let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
+            if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
+            pactfs quota set --user ada --files 100 >&2; dirname /$(pactfs ls -R / | grep 'draft.*/empty')");
+        let names_in = |top: &str| ["", "/below", "/empty"].map(|name| format!("{top}{name}").parse().unwrap());
+        for path in names_in(draft.trim()) {
+            client.change_xattr(&path, "user.qc", XattrChange::Set("passed".into())).await.unwrap();
+        }
+        cluster.sh(&format!("pactfs --cluster ada.toml {command} /copy"));
+        for path in names_in("/copy") {
+            assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
+        }
+        cluster
+            .sh("for name in below/many below empty ''; do pactfs chown admin /copy/$name; done; pactfs rm -r /copy");
+    }
+}
+
+#[test]
+fn an_import_that_fails_exits_1_only_if_it_has_changed_nothing() {
+    let cluster = cluster();
+    cluster.add_user("ada", "lab");
+    let import = "pactfs --cluster ada.toml import tree /data";
+    cluster.sh(&format!("mkdir tree; echo old > tree/notes; {import}; pactfs quota set --user ada --bytes 1MiB"));
+    cluster.try_sh(&format!("mv large tree; {import}")).failed(1, "ada");
+    let partial =
+        cluster.try_sh(&format!("mkdir tree/below; mv tree/large tree/below; echo newer > tree/notes; {import}"));
+    assert!(!partial.stderr.contains("Nothing was changed"), "{}", partial.stderr);
+    partial.failed(3, "may have copied or replaced some files");
+    assert_eq!(cluster.cat("/data/notes"), b"newer\n");
 }
 
 #[test]
@@ -323,7 +375,7 @@ fn an_import_into_anothers_folder_stamps_all_that_it_may() {
         pactfs chown ada:lab /lab; pactfs chmod 2775 /lab; mkdir -m 755 old/run7");
     assert_eq!(cluster.sh(&format!("{import} >&2; {modes}")), ". 2775\nnotes 644\nrun7 755\n");
     cluster.sh("pactfs chown ada:lab /lab/run7; chmod 700 old/run7; mkdir -m 750 old/run8");
-    cluster.try_sh(import).failed(1, "attributes of /lab/run7");
+    cluster.try_sh(import).failed(3, "attributes of /lab/run7");
     assert_eq!(cluster.sh(modes), ". 2775\nnotes 644\nrun7 755\nrun8 750\n");
 }
 
