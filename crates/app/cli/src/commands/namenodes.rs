@@ -1,10 +1,10 @@
 //! `node join` and `node retire`: changing the namenodes of a running cluster.
 //!
-//! A newcomer's file is written first, since a cold start may come to wait for it. Then the cluster changes, and the other
-//! files last, so none of those has a list that the cluster has not had. Either command can be run again if it was interrupted.
+//! The cluster changes first and the files last, so no file has a list that the cluster has not had. Either command can be run
+//! again if it was interrupted.
 //!
-//! If the cluster has restarted meanwhile, it waits for the very namenode that is being changed, and cannot commit the change.
-//! So the command declares that one lost while it works. A newcomer has held nothing, and a retirement gives the disk up.
+//! If the cluster has restarted meanwhile, it waits for the newcomer, and cannot commit the change. One that has no file has
+//! never run, and holds no commit. So `node join` declares it lost while it works. Of no other namenode can that be known.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use pactfs_client::Client;
 use pactfs_cluster::Blueprint;
 use pactfs_types::coordinator::{Request, Response};
@@ -35,9 +35,8 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
     let (mut blueprint, _lock) = load_locked(dir)?;
     let name = name.map_or_else(|| blueprint.next_namenode_name(), Ok)?;
-    // Once the folder has it, the join was finished, and it may have been a member.
-    let newcomer = blueprint.node(&name).is_err().then_some(name);
-    as_administrator(context, dir, newcomer.as_slice(), async |client| {
+    let may_have_run = blueprint.has_issued(name) || Blueprint::node_file(dir, name).try_exists()?;
+    as_administrator(context, dir, (!may_have_run).then_some(name), async |client| {
         let listed = client.find_namenodes().await.into_iter().find(|namenode| namenode.name == name);
         ensure!(listed.is_some() || !blueprint.has_issued(name), "the name {name} has been used; choose another");
         let addr = addr.map(|addr| with_port(&addr, default_port(Role::Namenode))).or(listed.map(|it| it.addr));
@@ -51,7 +50,7 @@ pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<
         }
         let new = blueprint.roster().namenodes.into_iter().find(|namenode| namenode.name == name);
         let new = new.with_context(|| format!("{name} is not a namenode"))?;
-        blueprint.save_file_of(dir, name)?;
+        blueprint.check_holds_no_other_keys(dir)?;
         see_through(client, NamenodeChange::Join(new)).await
     })?;
     blueprint.note_live_change();
@@ -63,7 +62,7 @@ pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<
 pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     let (mut blueprint, _lock) = load_locked(dir)?;
     let planned = Vec::from_iter(blueprint.nodes_of(Role::Namenode).map(|node| node.name));
-    as_administrator(context, dir, names, async |client| {
+    as_administrator(context, dir, None, async |client| {
         let listed = client.find_namenodes().await;
         for name in names {
             let is_namenode = planned.contains(name) || listed.iter().any(|it| it.name == *name);
@@ -91,11 +90,11 @@ pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     })
 }
 
-/// The cluster is the folder's, whichever `--cluster` names. A cold start need not wait for one of the `dispensable`.
+/// The cluster is the folder's, whichever `--cluster` names. A cold start need not wait for the one that has `never_run`.
 fn as_administrator(
     context: &Context,
     dir: &Path,
-    dispensable: &[NodeName],
+    never_run: Option<NodeName>,
     work: impl AsyncFnOnce(&Client) -> Result<()>,
 ) -> Result<()> {
     refuse_under_transaction("a change to the cluster's nodes")?;
@@ -107,27 +106,27 @@ fn as_administrator(
         let mut told = BTreeSet::new();
         let result = tokio::select! {
             result = working => result,
-            never = spare_cold_start(client, dispensable, &mut told) => match never {},
+            Some(never) = OptionFuture::from(never_run.map(|it| spare_cold_start(client, it, &mut told))) => match never {},
         };
         ask_each(client, told, &Request::DeclareLost { namenode: None }).await;
         result
     })
 }
 
-/// Declares one of `dispensable` lost whenever no view has formed for a while. The namenodes refuse that if it is running, or if
+/// Declares `newcomer` lost whenever no view has formed for a while. The namenodes refuse that if it is running, or if
 /// another is missing or empty. `told` gathers those that had no declaration before ours.
-async fn spare_cold_start(client: &Client, dispensable: &[NodeName], told: &mut BTreeSet<NodeName>) -> Infallible {
+async fn spare_cold_start(client: &Client, newcomer: NodeName, told: &mut BTreeSet<NodeName>) -> Infallible {
     let mut served_at = Instant::now();
     loop {
         tokio::time::sleep(OUTAGE_TIME_MIN / 4).await;
         let listed = client.namenodes().into_iter().map(|namenode| namenode.name);
-        let (leaving, others): (Vec<_>, Vec<_>) = listed.partition(|name| dispensable.contains(name));
+        let others = Vec::from_iter(listed.filter(|&name| name != newcomer));
         let statuses = ask_each(client, others.clone(), &Request::Status).await;
         if statuses.iter().any(|(_, answer)| matches!(answer, Response::Status(status) if status.is_confirmed)) {
             served_at = Instant::now();
         }
-        for lost in leaving.into_iter().filter(|_| served_at.elapsed() >= OUTAGE_TIME_MIN) {
-            let answers = ask_each(client, others.clone(), &Request::DeclareLost { namenode: Some(lost) }).await;
+        if served_at.elapsed() >= OUTAGE_TIME_MIN {
+            let answers = ask_each(client, others.clone(), &Request::DeclareLost { namenode: Some(newcomer) }).await;
             told.extend(answers.iter().filter(|(_, it)| matches!(it, Response::Declared(None))).map(|(name, _)| *name));
         }
     }

@@ -112,7 +112,7 @@ fn a_change_that_loses_its_coordinator_halfway_does_not_say_that_nothing_changed
 }
 
 #[test]
-fn a_change_can_be_run_again_though_a_cold_start_waits_for_the_namenode_that_it_changes() {
+fn a_join_can_be_run_again_though_a_cold_start_waits_for_its_newcomer() {
     let cluster = Cluster::with(small());
     let join = "pactfs node join --dir cluster nn4 --timeout";
     cluster.sh(&format!("pactfs mkdir /kept; pactfs admin wait-safe; cp cluster/cluster.toml before; {join} 5m"));
@@ -121,11 +121,27 @@ fn a_change_can_be_run_again_though_a_cold_start_waits_for_the_namenode_that_it_
     await_advice(&cluster, "nn4 may hold commits");
     // For all that a finished join knows, nn4 has since been a member.
     assert_ne!(cluster.try_sh(&format!("{join} 4s")).code, Some(0));
+    cluster.sh("cp before cluster/cluster.toml");
+    assert_ne!(cluster.try_sh(&format!("{join} 4s")).code, Some(0));
     // As if it had been killed before it saved the folder.
-    cluster.sh(&format!("cp before cluster/cluster.toml; {join} 1m; pactfs mkdir /after-the-join"));
-
-    cluster.down().unwrap();
-    start_all_but(&cluster, &["nn4"]);
-    cluster.sh("pactfs node retire --dir cluster nn4 --timeout 1m; timeout 120 pactfs admin wait-safe");
+    cluster.sh(&format!("rm cluster/nodes/nn4.toml; {join} 1m; pactfs mkdir /after-the-join"));
     assert_eq!(cluster.sh("pactfs ls /").replace('/', ""), "after-the-join\nkept\n");
+}
+
+#[test]
+fn retiring_a_namenode_that_a_cold_start_waits_for_loses_none_of_its_commits() {
+    let cluster = Cluster::with(small());
+    cluster.sh("pactfs admin wait-safe");
+    cluster.kill("nn3").unwrap();
+    cluster.sh("pactfs mkdir /before");
+    cluster.pause("nn1").unwrap();
+    cluster.sh("cp -a cluster/nn1 older");
+    cluster.resume("nn1").unwrap();
+    cluster.sh("pactfs mkdir /confirmed");
+    cluster.down().unwrap();
+    cluster.sh("rm -r cluster/nn1; mv older cluster/nn1");
+    start_all_but(&cluster, &["nn2"]);
+    assert_ne!(cluster.try_sh("pactfs node retire --dir cluster nn2 --timeout 8s").code, Some(0));
+    cluster.start("nn2").unwrap();
+    cluster.sh("pactfs stat /confirmed --timeout 1m; pactfs mkdir /after");
 }
