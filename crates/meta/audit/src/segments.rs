@@ -21,7 +21,7 @@ const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 const SEGMENTS_MIN: u64 = 16;
 /// Whatever its bound, the log takes at most this share of its disk, which the metadata needs more.
 const DISK_SHARE: u64 = 32;
-/// After a restart the segments are read so many at a time, since new records wait meanwhile.
+/// After a restart the segments are read so many at a time, since new records wait meanwhile. Thinning needs all.
 const SURVEYED_AT_ONCE: usize = 16;
 const UNSEALED: &str = "the namenode stopped before it had written its last records, or they are damaged";
 
@@ -157,7 +157,8 @@ impl LogSegments {
 
     fn trim(&mut self) -> io::Result<()> {
         let unsurveyed = (0..self.all.len() - 1).filter(|&place| self.all[place].bytes_by_user.is_none());
-        for place in Vec::from_iter(unsurveyed.take(SURVEYED_AT_ONCE)) {
+        let most = if self.bytes() > self.bytes_max { usize::MAX } else { SURVEYED_AT_ONCE };
+        for place in Vec::from_iter(unsurveyed.take(most)) {
             self.survey(place, &self.contents(place).records);
         }
         while self.all.len() > 1 && self.bytes() > self.bytes_max {

@@ -35,12 +35,12 @@ pub(crate) fn bytes_by_user(records: &[AuditRecord]) -> BTreeMap<String, usize> 
     bytes.into_iter().map(|(user, bytes)| (user.to_owned(), bytes)).collect()
 }
 
-/// Whoever has the most, and then those who have nearly as much.
+/// Whoever has the most, and then those who have nearly as much. Thinning many equals one by one would rewrite a segment for each.
 pub(crate) fn heaviest(bytes_by_user: &BTreeMap<String, usize>) -> Vec<String> {
     let mut users = Vec::from_iter(bytes_by_user.iter().map(|(user, &bytes)| (bytes, user)));
     users.sort_unstable();
     let most = users.last().map_or(0, |&(bytes, _)| bytes);
-    users.iter().rev().take_while(|(bytes, _)| *bytes >= most / 4 * 3).map(|&(_, user)| user.clone()).collect()
+    users.iter().rev().take_while(|(bytes, _)| *bytes >= most - most / 32).map(|&(_, user)| user.clone()).collect()
 }
 
 /// Until when some of `records` have been thinned.

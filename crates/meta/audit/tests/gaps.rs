@@ -150,3 +150,22 @@ async fn records_wait_for_a_disk_that_fails_and_those_beyond_the_buffer_leave_a_
     assert_eq!(all(&log, LATER).await, ["/waits", "gap"]);
     assert_eq!(log.figures().dropped, 1);
 }
+
+#[tokio::test]
+async fn a_smaller_bound_takes_nothing_from_a_user_who_has_less() {
+    let folder = tempfile::tempdir().unwrap();
+    let with = |mib: u64| {
+        AuditLog::new(&Host::current(), Arc::new(LocalDisk::claim(folder.path(), "test").unwrap()), mib << 20)
+    };
+    let (log, long) = (with(1024), "x".repeat(4000));
+    let adas = Vec::from_iter((0..800).map(|nth| format!("/{nth}/{long}")));
+    adas.iter().for_each(|path| read(&log, path));
+    for _ in 0..3 {
+        (0..10_000).for_each(|_| read_as(&log, "bob", format!("/{long}")));
+        all(&log, LATER).await;
+    }
+    drop(log);
+    let log = with(8);
+    (0..5000).for_each(|_| read_as(&log, "bob", format!("/{long}")));
+    assert!(all(&log, LATER).await.starts_with(&adas));
+}
