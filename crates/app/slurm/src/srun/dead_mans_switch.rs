@@ -1,10 +1,10 @@
 //! A dead man's switch: if `srun` dies before its step has ended, all of that step's processes are killed.
 //!
 //! `KILL` cannot be passed on, and a step's processes may have left our group, as those of `timeout` do. So a shell in a group of
-//! its own waits for its stdin to close, and then finds them by their environment.
+//! its own waits for its stdin to close, and then finds them by their environment, and by the groups that they lead.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -12,9 +12,9 @@ use pactfs_job_api::scripts::STEPS_VARIABLE;
 
 const STEP_VARIABLE: &str = "SLURM_STEP_ID";
 /// It looks again until none is left, since they may be forking.
-const SWITCH: &str = r#"read _; cd /proc
+const SWITCH: &str = r#"read step; read _; kill -KILL "-$step"; cd /proc
 while found=$(grep -lszxF "$1" [0-9]*/environ | xargs -r grep -lszxF "$2"); [ "$found" ]; do
-    for file in $found; do kill -KILL "${file%/*}"; done; sleep 0.01
+    for file in $found; do kill -KILL "-${file%/*}" "${file%/*}"; done; sleep 0.01
 done"#;
 
 pub struct DeadMansSwitch(Option<Child>);
@@ -31,6 +31,13 @@ impl DeadMansSwitch {
         shell.args(["-c", SWITCH, "srun"]).args(marks).env_clear().env("PATH", "/usr/bin:/bin").current_dir("/");
         shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         shell.spawn().map(|shell| Self(Some(shell)))
+    }
+
+    /// The step's first process dies with us, so its group could not be found afterwards.
+    pub fn note_started(&mut self, step: &Child) {
+        if let Some(shell) = self.0.as_mut().and_then(|shell| shell.stdin.as_mut()) {
+            _ = shell.write_all(format!("{}\n", step.id()).as_bytes());
+        }
     }
 
     pub fn disarm(&mut self) {

@@ -59,8 +59,10 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        let switch = DeadMansSwitch::arm(&mut command)?;
-        Ok(Self { process: command.spawn()?, signals, witness: Witness::start()?, switch, relays })
+        let mut switch = DeadMansSwitch::arm(&mut command)?;
+        let process = command.spawn()?;
+        switch.note_started(&process);
+        Ok(Self { process, signals, witness: Witness::start()?, switch, relays })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.

@@ -104,7 +104,7 @@ fn a_killed_srun_takes_all_of_its_step_along_and_no_other() {
     let Some(rig) = rig(1) else { return };
     let commands = "await() { until test -s $1; do sleep 0.1; done; }
         srun sh -c 'sleep 1000 >/dev/null 2>&1 & echo $! > other'
-        set -m; srun timeout 60 sh -c 'echo $$ > late; sleep 20; echo > overwritten' &
+        set -m; srun timeout 60 env -i sh -c 'echo $$ > late; sleep 20; echo > overwritten' &
         set +m; await late; kill -KILL -- -$!; while kill -0 $(< late); do sleep 0.1; done
         test ! -e overwritten && kill $(< other)";
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
