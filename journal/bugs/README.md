@@ -290,7 +290,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
-| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node join`, writes wait and the command cannot be run again |
+| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open) |
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
@@ -308,7 +308,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
-| [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that ran under `timeout` wrote on over its retry |
+| [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that runs under `timeout` can write on for a moment, over its retry (open) |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |
@@ -594,6 +594,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
+| [retire-loses-a-commit-in-silence](retire-loses-a-commit-in-silence.md) | `node retire` could lose a confirmed commit if one namenode was on an older disk |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
 | [retried-wal-connection-corrupts-the-database](retried-wal-connection-corrupts-the-database.md) | A WAL connection that tried again ruined its database |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
@@ -816,6 +817,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [whole-restore-leaves-a-closed-root-open](whole-restore-leaves-a-closed-root-open.md) | Restoring everything left a closed root open |
 | [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
 | [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
+| [wide-flood-hides-its-users-own-read](wide-flood-hides-its-users-own-read.md) | A user can push the line of his own read out of the audit log (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key can store blocks in a former submitter's name (open) |

@@ -1,14 +1,16 @@
-# A killed step that ran under `timeout` wrote on over its retry
+# A killed step that runs under `timeout` can write on for a moment, over its retry (open)
 
 **Showed.** After `timeout -s KILL 3 srun timeout 60 PROGRAM`, the program ran on, and overwrote the result of its retry. The script was `COMPLETED`.
 
 **Cause.** `KILL` cannot be passed on. It reached the group of `srun` and the step's first process, and the inner `timeout` had made a group of its own.
 
-**Fix.** Whenever `srun` dies before its step has ended, a shell outside its group kills every process that has that step's environment. The worker tells steps by the same mark.
-A subreaper would also find a process that has both left the group and cleared its environment. We did not build that, since it would change who gets which signal for a third time.
+**Fix.** Whenever `srun` dies before its step has ended, a shell outside its group kills every process that has that step's environment, and every group that one of them leads.
+At first it went by the environment alone, which a program overwrites when it sets its title.
+
+**Left.** That shell acts only once `srun` is dead, and the script does not wait for it. So the step can still write for some milliseconds.
 
 **Cost.** One more idle process for each step.
 
-**Test.** `a_killed_srun_takes_all_of_its_step_along_and_no_other`.
+**Test.** `a_killed_srun_takes_all_of_its_step_along_and_no_other`, and [a script](../../bugs/open/killed-step-under-timeout-writes-on) for what is left.
 
-**Found by.** An independent test of the clients.
+**Found by.** Independent tests of the clients, and of the first fix.
