@@ -129,11 +129,13 @@ async fn by_batches_if_its_only_source_knows_of_damage() {
     flushes(cluster, "nn2");
     cluster.down().unwrap();
     assert!(rot(cluster, "nn2/store/rows"));
-    cluster.sh("rm -r cluster/nn{1,3}/{log,store}");
+    cluster.sh("rm -r cluster/nn{1,3}/{log,store} cluster/logs/nn[13].log");
     leave_free(cluster, "nn{1,3}", 44);
     start_all_but(cluster, &[]);
     let is_ended = || cluster.node("nn2").unwrap().pid.is_none();
-    eventually("they serve, or it stops", || is_ended() || cluster.try_sh("pactfs ls / --timeout 1s").code == Some(0));
+    // The root has a rotten name too, so a listing in the short reign of nn2 would meet a bad page itself.
+    let serve = "grep -q 'serving as coordinator' cluster/logs/nn[13].log; pactfs ls / --timeout 1s";
+    eventually("they serve, or it stops", || is_ended() || cluster.try_sh(serve).code == Some(0));
     assert!(!is_ended(), "a checkpoint met the bad page");
     cluster.sh("rm cluster/nn?/filler; timeout 120 pactfs admin wait-safe; pactfs fsck");
     assert_eq!(client.read_note(&path).await.unwrap(), note);
