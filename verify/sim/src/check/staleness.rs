@@ -5,7 +5,8 @@
 //!
 //! - It must be stale if a row that a task looked at has, or was met with, a value that the job neither saw nor wrote.
 //! - It must be stale if a task missed a name, the job then made a folder there, and others have added to that.
-//! - It must be current if others wrote no row that a task so much as passed, nor any below a folder that the job put in place.
+//! - It must be current if others wrote no row that a task so much as passed, nor any below a folder that the job put
+//!   under a name which a task had looked at.
 //!
 //! Between those either is right, as when others undo their change.
 
@@ -76,6 +77,8 @@ impl Tree {
 enum Use {
     /// A task has come near it. The product may or may not know its value from that.
     Neared(Value),
+    /// The same, but the task has learnt something of it: a write there has failed, or `data` has hidden the job's own name.
+    Sought(Value),
     /// A task has written it, or through it.
     Passed(Value),
     Seen(Value),
@@ -185,7 +188,7 @@ impl Model {
             if let TreeAction::Put(_) = action {
                 self.pass_parents(&path[..path.len() - 1]);
             }
-            let found = self.walk(path, if *answer == TreeAnswer::Done { Use::Passed } else { Use::Neared });
+            let found = self.walk(path, if *answer == TreeAnswer::Done { Use::Passed } else { Use::Sought });
             self.tree.rows_of(&found).into_iter().for_each(|row| self.touch(row, Use::Neared));
         }
         if *answer == TreeAnswer::Done {
@@ -315,7 +318,8 @@ impl Model {
     fn right_answers(&mut self, present: usize, look: &TreeLook, was_withheld: bool) -> Option<Vec<TreeAnswer>> {
         let (TreeLook::Read(path) | TreeLook::List(path)) = look;
         let counts = Vec::from_iter(self.uses.iter().map(Vec::len));
-        let answer = self.show(present, look);
+        let mut hidden = None;
+        let answer = self.show(present, look, &mut hidden);
         let added = Vec::from_iter(self.uses.iter().zip(counts).map(|(uses, before)| uses.len() - before));
         let (mut must_withhold, mut may_withhold) = (false, false);
         for (round, &added) in added[..present].iter().enumerate() {
@@ -347,13 +351,20 @@ impl Model {
                 }
             }
         }
+        if let Some((row, folder @ Value::Folder(_))) = hidden {
+            let first = self.own[&row];
+            self.uses[first].insert(0, (row, Use::Sought(self.pins[first].get(row))));
+            // Showing it as missing might hide what others have put in it since.
+            let is_disturbed = |row: &Row| (first..present).any(|round| self.disturbed.contains(&(*row, round)));
+            may_withhold |= self.pins[present].rows_of(&folder).iter().any(is_disturbed);
+        }
         let answers = [(answer?, !must_withhold), (TreeAnswer::Withheld, may_withhold)];
         Some(answers.into_iter().filter_map(|(answer, is_right)| is_right.then_some(answer)).collect())
     }
 
     /// `data` reads a row that the job wrote at the snapshot from before that, and goes on below it there. This gives
-    /// nothing if two answers are right.
-    fn show(&mut self, mut round: usize, look: &TreeLook) -> Option<TreeAnswer> {
+    /// nothing if two answers are right. `hidden` gets the job's own name that it shows as missing, and what has that.
+    fn show(&mut self, mut round: usize, look: &TreeLook, hidden: &mut Option<(Row, Value)>) -> Option<TreeAnswer> {
         let (TreeLook::Read(path) | TreeLook::List(path)) = look;
         let mut found = Value::Folder(TOP);
         for (depth, name) in path.iter().enumerate() {
@@ -370,12 +381,8 @@ impl Model {
             let mut at = match source {
                 Source::Pin(at) => at,
                 Source::Nothing => {
-                    // It is withheld if it would hide what others have put in the job's folder.
-                    let hidden = self.pins[round..].iter().flat_map(|pin| pin.rows_of(&self.pins[round].get(row)));
-                    let hidden = BTreeSet::from_iter(hidden);
-                    let is_folder = matches!(self.pins[round].get(row), Value::Folder(_));
-                    let may_hide = is_folder && self.disturbed.iter().any(|(row, _)| hidden.contains(row));
-                    return (!may_hide).then_some(TreeAnswer::Failed);
+                    *hidden = Some((row, self.pins[round].get(row)));
+                    return Some(TreeAnswer::Failed);
                 }
                 Source::Withheld => return Some(TreeAnswer::Withheld),
             };
@@ -447,16 +454,22 @@ impl Model {
 
     fn staleness(&self) -> Staleness {
         let (mut known, mut seen, mut is_disturbed) = (Tree::default(), BTreeSet::new(), false);
-        let (mut placed, mut missed) = (BTreeSet::new(), Vec::new());
+        let (mut looked_at, mut placed, mut missed) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for uses in &self.uses {
             for (row, what) in uses {
                 let (value, is_certain) = match what {
                     Use::WrittenByOthers => continue,
-                    Use::Neared(value) => (value, false),
+                    Use::Neared(value) | Use::Sought(value) => (value, false),
                     Use::Passed(value) | Use::Seen(value) | Use::Written(value) => (value, true),
                 };
+                if let (Use::Seen(_) | Use::Sought(_), Row::Name(folder, name) | Row::Kind(folder, name)) = (what, *row)
+                {
+                    looked_at.insert(Row::Name(folder, name));
+                }
                 if let Use::Written(value @ Value::Folder(folder)) = what {
-                    placed.extend(self.tree.rows_of(value));
+                    if looked_at.contains(row) {
+                        placed.extend(self.tree.rows_of(value));
+                    }
                     let was_missed = seen.contains(row) && known.get(*row) == Value::Nothing;
                     missed.extend((was_missed && self.made_by_job.contains(folder)).then_some(*folder));
                 }
