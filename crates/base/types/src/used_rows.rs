@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::kind::Kind;
+use crate::op::Xattrs;
 use crate::{InodeId, Position, TxnId, wire};
 
 /// The most that one [`UsedRows`] may take, by [`NameRow::bytes`]. It then fits in one answer.
@@ -44,6 +45,16 @@ pub enum ReadRow {
     Note(InodeId, u64),
     /// The snapshot of this name or else all of users' snapshots, and the digest of their positions by name.
     Snapshots(Option<String>, u64),
+    /// Of each file or folder that the reader has looked at or changed. Since format 6.
+    Attributes(AttributesRow),
+}
+
+/// The [`attributes_digest`] that a transaction found, and the one that it left. Since format 6.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttributesRow {
+    pub inode: InodeId,
+    pub found: u64,
+    pub left: u64,
 }
 
 /// Since format 2.
@@ -83,6 +94,16 @@ pub enum InodeChange {
     Permissions,
     /// A file's bytes.
     Bytes,
+}
+
+/// Of a mode, an owner and a group.
+pub fn permissions_digest(mode: u16, owner: &str, group: &str) -> Wrapping<u64> {
+    Wrapping(digest(&(mode, owner, group)))
+}
+
+/// Adds to a [`permissions_digest`] the extended attributes, if the user may read any.
+pub fn attributes_digest(permissions: Wrapping<u64>, xattrs: &Xattrs) -> Wrapping<u64> {
+    permissions + Wrapping(if xattrs.is_empty() { 0 } else { digest(xattrs) })
 }
 
 pub fn digest(value: &impl Serialize) -> u64 {

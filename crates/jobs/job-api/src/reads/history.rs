@@ -2,12 +2,12 @@
 //!
 //! The submitter can forge any record. That may mislead their own job, but must not fill the scheduler's memory.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Files, TrackedSnapshot};
 use pactfs_types::op::Kind;
-use pactfs_types::used_rows::{NameRow, ReadRow, UsedRows};
+use pactfs_types::used_rows::{AttributesRow, NameRow, ReadRow, UsedRows};
 use pactfs_types::{Format, FsPath, Position, Result, wire};
 use serde::de::DeserializeOwned;
 
@@ -30,6 +30,8 @@ pub struct History {
     tasks: Vec<Task>,
     pinned: BTreeSet<(Position, Source, ReadRow)>,
     shared: HashSet<Arc<ReadRow>>,
+    /// Each with its last commit. They are kept apart, in far less room than other rows take.
+    attributes: HashMap<AttributesRow, Position>,
     filed: Vec<(Commit, [u8; 32])>,
     released: Vec<(Option<Commit>, Reads)>,
     bytes: usize,
@@ -79,6 +81,15 @@ impl History {
             self.bytes += if self.pinned.insert((position, source, row)) { bytes } else { 0 };
         }
         let Some(commit) = commit else { return };
+        used.read.retain(|row| {
+            let ReadRow::Attributes(row) = row else { return true };
+            let last = self.attributes.entry(*row).or_insert_with(|| {
+                self.bytes += size_of::<(AttributesRow, Position)>();
+                commit.position
+            });
+            *last = commit.position.max(*last);
+            false
+        });
         let share = |row: ReadRow| {
             self.bytes += size_of::<Arc<ReadRow>>();
             self.shared.get(&row).cloned().unwrap_or_else(|| {
@@ -126,6 +137,7 @@ impl History {
             }
         }
         rows.lacks_tasks = self.lacks_tasks;
+        self.attributes.drain().for_each(|(row, position)| rows.see(&ReadRow::Attributes(row), position));
         rows.transactions = self.tasks.iter().map(|task| task.commit.txn).collect();
         let found = self.shared.iter().filter_map(|row| match &**row {
             ReadRow::Name(row) | ReadRow::Passed(row) if row.occupant.kind() == Some(Kind::Dir) => row.occupant.inode(),

@@ -37,7 +37,7 @@ pub use history::{History, accepted_rows};
 pub use permissions::OwnPermissions;
 pub use released::Reads;
 pub use rows::{Commit, JobRows};
-pub use settled::Settled;
+pub use settled::{LaterJobs, Settled};
 pub use settling::Ending;
 
 /// Since format 2.

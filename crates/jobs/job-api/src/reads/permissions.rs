@@ -1,10 +1,10 @@
-//! Modes, owners and extended attributes. No task records those, so they are read when its job ends.
+//! Modes, owners and extended attributes. They are read when a job ends, and compared with what its snapshot and its tasks' transactions had.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::{Answer, Op, Stat};
-use pactfs_types::used_rows::InodeChange;
+use pactfs_types::used_rows::{AttributesRow, InodeChange, attributes_digest, permissions_digest};
 use pactfs_types::{FsPath, InodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ fn each_permission(stat: &Stat) -> [Digest; 3] {
 }
 
 fn permissions(stat: &Stat) -> Digest {
-    hash(&(stat.mode, &stat.owner, &stat.group))
+    permissions_digest(stat.mode, &stat.owner, &stat.group)
 }
 
 /// All that tasks have found or listed.
@@ -50,17 +50,42 @@ pub(super) async fn attributes(files: &impl Ask, paths: &[FsPath]) -> Result<Vec
     for (paths, digests) in paths.chunks(XATTRS_AT_ONCE).zip(digests.chunks_mut(XATTRS_AT_ONCE)) {
         let answers = each(files, paths.iter().map(|path| Op::ReadXattrs { path: path.clone() }).collect()).await?;
         for (digest, answer) in digests.iter_mut().zip(answers) {
-            if let Ok(Answer::Xattrs(xattrs)) = answer
-                && !xattrs.is_empty()
-            {
-                *digest += hash(&xattrs);
+            if let Ok(Answer::Xattrs(xattrs)) = answer {
+                *digest = attributes_digest(*digest, &xattrs);
             }
         }
     }
     Ok(digests)
 }
 
+/// The [`permissions`] and the [`attributes`] of what has each path.
+async fn by_inode(files: &impl Ask, paths: &[FsPath]) -> Result<HashMap<InodeId, (Digest, Digest)>> {
+    let (digests, mut all) = (attributes(files, paths).await?, HashMap::new());
+    find(files, paths, |index, found| all.extend(found.ok().map(|it| (it.inode, (permissions(&it), digests[index])))))
+        .await?;
+    Ok(all)
+}
+
+/// The attributes that one file or folder has had while a job ran.
+#[derive(Default)]
+struct Values {
+    found: BTreeSet<u64>,
+    own: BTreeSet<u64>,
+}
+
+impl Values {
+    /// If only the job has changed them, all but the first are its own, and so is the last.
+    fn are_mixed(&self, pinned: Option<u64>, now: u64) -> bool {
+        let all = BTreeSet::from_iter(self.found.iter().copied().chain(pinned).chain([now]));
+        all.difference(&self.own).count() > 1 || !(self.own.is_empty() || self.own.contains(&now))
+    }
+}
+
 impl JobRows {
+    pub(super) fn own_attribute_changes(&self) -> BTreeSet<AttributesRow> {
+        self.attributes.iter().filter(|row| row.found != row.left).copied().collect()
+    }
+
     /// The first of `paths` whose [`attributes`], which are these now, others have changed since the job's snapshot.
     pub(super) async fn first_with_new_attributes(
         &self,
@@ -69,21 +94,33 @@ impl JobRows {
         paths: &[FsPath],
         attributes_now: &[Digest],
     ) -> Result<Option<FsPath>> {
-        let (attributes_then, mut then, mut first) = (attributes(pinned, paths).await?, HashMap::new(), None);
-        find(pinned, paths, |index, found| {
-            then.extend(found.ok().map(|stat| (stat.inode, (permissions(&stat), attributes_then[index]))));
-        })
-        .await?;
-        let is_new = |index: usize, stat: Stat| {
-            then.get(&stat.inode).filter(|then| then.1 != attributes_now[index]).is_some_and(|&(then, _)| {
-                // A task's change of extended attributes is recorded as one of times.
-                let least = if then == permissions(&stat) { InodeChange::Times } else { InodeChange::Permissions };
-                self.rounds.last().and_then(|round| round.inodes.get(&stat.inode)) < Some(&least)
-            })
-        };
-        find(now, paths, |index, found| first = first.or(found.is_ok_and(|stat| is_new(index, stat)).then_some(index)))
+        let (mut values, mut present) = (HashMap::<_, Values>::new(), Vec::with_capacity(paths.len()));
+        for &AttributesRow { inode, found, left } in &self.attributes {
+            let values = values.entry(inode).or_default();
+            values.found.insert(found);
+            values.own.extend((left != found).then_some(left));
+        }
+        find(now, paths, |index, found| present.extend(found.ok().map(|it| (index, it.inode, permissions(&it)))))
             .await?;
-        Ok(first.map(|index| paths[index].clone()))
+        let mut then = by_inode(pinned, paths).await?;
+        // The job may have moved the others.
+        let unknown =
+            present.iter().filter(|(_, it, _)| !(then.contains_key(it) || self.transactions.contains(&it.txn)));
+        for some in Vec::from_iter(unknown).chunks(XATTRS_AT_ONCE) {
+            let finding = some.iter().map(|&&(index, inode, _)| Op::Find { inode, seen_at: paths[index].clone() });
+            let place = |answer| if let Ok(Answer::Path(place)) = answer { Some(place) } else { None };
+            let places = Vec::from_iter(each(pinned, finding.collect()).await?.into_iter().filter_map(place));
+            then.extend(by_inode(pinned, &places).await?);
+        }
+        let is_new = |&(index, inode, permissions_now): &(usize, InodeId, Digest)| match values.get(&inode) {
+            Some(values) => values.are_mixed(then.get(&inode).map(|then| then.1.0), attributes_now[index].0),
+            // Before format 6 a task recorded only the greatest kind of its changes, and one of extended attributes as one of times.
+            None => then.get(&inode).filter(|then| then.1 != attributes_now[index]).is_some_and(|&(then, _)| {
+                let least = if then == permissions_now { InodeChange::Times } else { InodeChange::Permissions };
+                self.rounds.last().and_then(|round| round.inodes.get(&inode)) < Some(&least)
+            }),
+        };
+        Ok(present.into_iter().find(is_new).map(|(index, ..)| paths[index].clone()))
     }
 
     /// Adds to `own` those that the round which has just failed has set.

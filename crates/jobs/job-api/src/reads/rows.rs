@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Look};
 use pactfs_types::op::{Op, SYSTEM_FOLDER, Stat};
-use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
+use pactfs_types::used_rows::{AttributesRow, BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
 use pactfs_types::{ErrorKind, FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
 
 use super::digests::{Ask, Digest, NOTHING, each, find};
@@ -43,6 +43,8 @@ pub struct JobRows {
     pub(super) files: HashMap<InodeId, File>,
     /// Each with whether others have changed it between two tasks.
     pub(super) notes: HashMap<InodeId, (Digest, bool)>,
+    /// Those of the last round's tasks.
+    pub(super) attributes: HashSet<AttributesRow>,
     /// Answers that the job itself cannot change.
     pub(super) carried: BTreeSet<(Look, Digest)>,
     /// The files and folders that have lost a name, in order.
@@ -310,6 +312,10 @@ impl JobRows {
             ReadRow::Note(inode, note) => {
                 let (known, is_mixed) = self.notes.entry(*inode).or_insert((Wrapping(*note), false));
                 *is_mixed |= known.0 != *note;
+            }
+            ReadRow::Attributes(row) => {
+                let is_of_last_round = self.rounds.last().is_none_or(|round| round.pinned_at < position);
+                self.attributes.extend(is_of_last_round.then_some(*row));
             }
             ReadRow::Snapshots(name, sum) => _ = self.carried.insert((Look::Snapshot(name.clone()), Wrapping(*sum))),
         }

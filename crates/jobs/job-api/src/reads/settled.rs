@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::format::Since;
-use pactfs_types::op::Kind;
+use pactfs_types::op::{Kind, Stat};
 use pactfs_types::site::SITE_SETTING;
+use pactfs_types::used_rows::AttributesRow;
 use pactfs_types::{FsPath, Result};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,30 @@ pub struct Settled {
     /// A path whose attributes others changed before the job ended.
     #[serde(with = "Since::<5>")]
     pub(super) mixed_attributes: Option<FsPath>,
+    /// The changes of attributes that its own tasks made. To the jobs before it in its chain, those to folders are no changes.
+    #[serde(with = "Since::<6>")]
+    pub(super) own_attributes: BTreeSet<AttributesRow>,
+}
+
+/// The changes of attributes that the later jobs of a chain have made.
+#[derive(Default)]
+pub struct LaterJobs(BTreeSet<AttributesRow>);
+
+impl LaterJobs {
+    pub fn add(&mut self, job: Settled) {
+        let room = (BYTES_MAX / PATH_OVERHEAD_BYTES).saturating_sub(self.0.len());
+        self.0.extend(job.own_attributes.into_iter().take(room));
+    }
+
+    /// Whether it is a folder, and they alone have taken its attributes from `then` to `now`.
+    fn have_changed(&self, &Stat { inode, kind, .. }: &Stat, then: Digest, now: Digest) -> bool {
+        let (mut unseen, mut reached) = (vec![then.0], BTreeSet::new());
+        while let Some(found) = unseen.pop() {
+            let [least, most] = [0, u64::MAX].map(|left| AttributesRow { inode, found, left });
+            unseen.extend(self.0.range(least..=most).map(|row| row.left).filter(|&it| reached.insert(it)));
+        }
+        kind == Kind::Dir && reached.contains(&now.0)
+    }
 }
 
 pub(super) fn is_accepted(look: &Look, accepted: &[FsPath]) -> bool {
@@ -53,6 +78,16 @@ impl Settled {
 
     /// The first thing that `files` shows otherwise and that is not `accepted`, in words that name it.
     pub async fn compare(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<String>> {
+        self.compare_before(files, accepted, &LaterJobs::default()).await
+    }
+
+    /// The same, for a job of a chain.
+    pub async fn compare_before(
+        &self,
+        files: &impl Ask,
+        accepted: &[FsPath],
+        later: &LaterJobs,
+    ) -> Result<Option<String>> {
         if self.is_partial {
             let why = "the record of what its tasks looked at is incomplete, as when that is too many files or too deep a tree";
             return Ok(Some(why.to_owned()));
@@ -68,30 +103,43 @@ impl Settled {
             None => match self.first_diverted(files, accepted).await? {
                 Some(path) => (path.to_string(), "wrote to"),
                 None if self.output.is_none() => return Ok(None),
-                None => return self.compare_attributes(files).await,
+                None => return self.compare_attributes(files, later).await,
             },
         };
         Ok(Some(format!("{what} has changed, which a finished task {verb} through `data` or its transaction")))
     }
 
-    async fn compare_attributes(&self, files: &impl Ask) -> Result<Option<String>> {
-        let changed = self.mixed_attributes.clone().or(self.first_with_other_attributes(files, &[]).await?);
+    async fn compare_attributes(&self, files: &impl Ask, later: &LaterJobs) -> Result<Option<String>> {
+        let changed = self.mixed_attributes.clone().or(self.first_with_other_attributes(files, &[], later).await?);
         Ok(changed.map(|path| {
             format!("{path} has changed its mode, owner or extended attributes, which a task may have seen")
         }))
     }
 
-    async fn first_with_other_attributes(&self, files: &impl Ask, accepted: &[FsPath]) -> Result<Option<FsPath>> {
+    async fn first_with_other_attributes(
+        &self,
+        files: &impl Ask,
+        accepted: &[FsPath],
+        later: &LaterJobs,
+    ) -> Result<Option<FsPath>> {
         let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
-        let mut all = self.attributes.iter().zip(attributes(files, &paths).await?).zip(paths);
+        let all = self.attributes.iter().zip(attributes(files, &paths).await?).zip(paths);
         // A path that is missing on either side is judged by its name.
         let differ = |then: Digest, now: Digest| then != now && ![then, now].contains(&NOTHING);
-        Ok(all.find(|((then, now), path)| differ(**then, *now) && !accepted.contains(path)).map(|it| it.1))
+        let (digests, paths): (Vec<_>, Vec<_>) =
+            all.filter(|((then, now), path)| differ(**then, *now) && !accepted.contains(path)).unzip();
+        let mut first = None;
+        find(files, &paths, |index, found| {
+            let (&then, now) = digests[index];
+            first = first.or((!found.is_ok_and(|stat| later.have_changed(&stat, then, now))).then_some(index));
+        })
+        .await?;
+        Ok(first.map(|index| paths[index].clone()))
     }
 
     /// Counts the attributes that changed between the job's `failure` and its resuming. `pinned` shows its new snapshot.
     pub async fn note_new_attributes(&mut self, failure: Self, pinned: &impl Ask, accepted: &[FsPath]) -> Result<()> {
-        let between = failure.first_with_other_attributes(pinned, accepted).await?;
+        let between = failure.first_with_other_attributes(pinned, accepted, &LaterJobs::default()).await?;
         self.mixed_attributes = self.mixed_attributes.take().or(failure.mixed_attributes).or(between);
         Ok(())
     }

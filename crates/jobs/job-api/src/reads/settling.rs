@@ -91,7 +91,7 @@ impl JobRows {
         let paths = paths_among(&record.expected);
         record.attributes = attributes(now, &paths).await?;
         record.mixed_attributes = self.first_with_new_attributes(now, pinned, &paths, &record.attributes).await?;
-        Ok(Settled { output, ..record })
+        Ok(Settled { output, own_attributes: self.own_attribute_changes(), ..record })
     }
 
     fn has_met_link(&self) -> bool {

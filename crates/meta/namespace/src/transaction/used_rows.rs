@@ -3,20 +3,22 @@
 //! The values are those of the snapshot. A commit succeeds only if the names and listings still have them then. A file's version
 //! may have moved on by then, but it is the one that the transaction saw.
 
+use std::collections::BTreeSet;
 use std::num::Wrapping;
 
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, Kind, SYSTEM_FOLDER};
 use pactfs_types::used_rows::{
-    InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, UsedRows, digest, listing_share,
+    AttributesRow, InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, UsedRows, attributes_digest, digest,
+    listing_share, permissions_digest,
 };
-use pactfs_types::{Error, InodeId, Result};
+use pactfs_types::{Error, Format, InodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use super::resolve::{READ, is_system_folder};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
-use crate::rows::{DirEntry, Inode, NAMED_PINS};
+use crate::rows::{DirEntry, Inode, NAMED_PINS, xattrs_key};
 
 /// Summing up so many names takes about a second.
 const LISTED_NAMES_MAX: usize = 4 << 20;
@@ -65,7 +67,33 @@ impl Transaction {
         let written = used.names_written.iter().chain(&used.parents_made).map(NameRow::bytes);
         let others = (used.notes_written.len() + used.inodes_written.len()) * size_of::<ReadRow>();
         let bytes = used.read.iter().map(ReadRow::bytes).chain(written).sum::<usize>() + others;
-        Ok((bytes <= USED_ROWS_BYTES_MAX).then_some(used))
+        if bytes > USED_ROWS_BYTES_MAX {
+            return Ok(None);
+        }
+        // Each comes with a row that was counted at more than both take on the wire.
+        self.add_attributes(&mut used);
+        Ok(Some(used))
+    }
+
+    fn add_attributes(&self, used: &mut UsedRows) {
+        if self.view().format_in_force() < Some(Format(6)) {
+            return;
+        }
+        let looked_at = used.read.iter().filter_map(|row| match row {
+            ReadRow::Name(row) => row.occupant.inode(),
+            ReadRow::Listing(folder, _) => Some(*folder),
+            _ => None,
+        });
+        let digest_in = |view: ReadView<'_>, id| {
+            let inode = view.get::<Inode>(&Inode::key(id))?;
+            let xattrs = view.get(&xattrs_key(id)).filter(|_| self.may(&inode, READ)).unwrap_or_default();
+            Some(attributes_digest(permissions_digest(inode.mode, &inode.owner, &inode.group), &xattrs).0)
+        };
+        for inode in BTreeSet::from_iter(looked_at.chain(used.inodes_written.iter().map(|(inode, _)| *inode))) {
+            let Some(found) = digest_in(self.snapshot.view(), inode) else { continue };
+            let left = digest_in(self.view(), inode).unwrap_or(found);
+            used.read.push(ReadRow::Attributes(AttributesRow { inode, found, left }));
+        }
     }
 
     fn rows_written(&self, jobs: &mut JobFolders) -> UsedRows {

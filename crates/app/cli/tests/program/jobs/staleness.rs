@@ -409,3 +409,52 @@ fn so_does_one_that_a_folder_gets_between_a_failure_and_resuming() {
     rig.sh("touch local/go; pactfs job resume job");
     check_says(&rig.refused(&run), &["/projects/a has changed its mode"]);
 }
+
+#[test]
+fn a_mode_that_changes_after_a_task_saw_it_counts_whatever_the_job_did_to_that_file() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    for (name, doing, file) in [
+        ("born", "pactfs ls -l $D/late", "late"),
+        ("moved", "pactfs ls -l $D/f; pactfs mv $D/f $D/g", "g"),
+        ("appended", "pactfs ls -l $D/f; echo more | pactfs write --append $D/f", "f"),
+        ("closed", "pactfs ls -l $D/f; pactfs chmod 600 $D/f", "f"),
+    ] {
+        for is_changed in [false, true] {
+            let name = format!("{name}-{is_changed}");
+            rig.put(&format!("/{name}/f"), "old");
+            let stages = format!(
+                "env.D = '/{name}'\nduplicates = false\nsetup.command = 'failpoint begun'\n\
+                map.command = '{doing}'\nreduce.command = 'failpoint mapped; cat'"
+            );
+            let spec = rig.spec(&name, "/in", &stages);
+            ["begun", "mapped"].into_iter().for_each(|failpoint| rig.arm(failpoint));
+            rig.sh(&format!("pactfs job submit {spec}"));
+            rig.reach("begun");
+            rig.put(&format!("/{name}/late"), "new");
+            rig.release("begun");
+            rig.reach("mapped");
+            if is_changed {
+                rig.sh(&format!("pactfs chmod 755 /{name}/{file}"));
+            }
+            rig.release("mapped");
+            let run = format!("pactfs job wait {name}; pactfs job run {spec}");
+            match is_changed {
+                true => check_says(&rig.refused(&run), &[&format!("/{name}/{file} has changed its mode")]),
+                false => check_says(&rig.sh(&run), &["up to date"]),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_chain_is_not_outdated_by_the_mode_that_its_own_later_job_gives_a_folder() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/project/ref", "r\n");
+    let first = rig.spec("align", "/in", "map.command = 'pactfs cat /project/ref'");
+    let last = rig.spec("call", "/out/align", "after = ['align']\nmap.command = 'pactfs chmod 775 /project; cat'");
+    let run = format!("pactfs job run {last}");
+    check_says(&rig.sh(&format!("pactfs job submit {first}; {run}; {run}")), &["up to date"]);
+    check_says(&rig.refused(&format!("pactfs chmod 777 /project; {run}")), &["/project has changed its mode"]);
+}
