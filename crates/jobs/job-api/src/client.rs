@@ -11,6 +11,7 @@ use pactfs_client::{Client, ClientConfig, Options, RUN_VARIABLE};
 use pactfs_host::{Host, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_types::config::Roster;
+use pactfs_types::delegation::Warrant;
 use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result};
 
 use crate::job::{AttemptId, JobId};
@@ -20,6 +21,7 @@ use crate::protocol::{Holder, Refusal, Request, Response, WhichJob};
 use crate::queues::QueueChange;
 use crate::report::{AttemptOutcome, AttemptReport, JobState, JobStatus, Origin, SchedulerStatus};
 use crate::script_client::ScriptClient;
+use crate::script_client::send;
 use crate::scripts::ScriptRequest;
 use crate::submission::Submission;
 
@@ -62,14 +64,16 @@ impl JobClient {
 
     /// A client for batch scripts, on the same connections.
     pub fn scripts(&self) -> ScriptClient {
-        let (jobs, scripts) = (self.clone(), ScriptClient::new(&self.host, self.link.clone(), self.timeout, None));
+        let jobs = self.clone();
         ScriptClient::over(&self.host, move |request| {
-            let (jobs, scripts) = (jobs.clone(), scripts.clone());
+            let jobs = jobs.clone();
             async move {
-                if matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. }) {
+                let is_change = matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. });
+                if is_change {
                     jobs.check_run_lasts().await?;
                 }
-                scripts.call(request).await
+                let fence = jobs.warrant().filter(|_| is_change);
+                send(&jobs.link, Request::Script { run: None, request, fence }, jobs.timeout).await
             }
         })
     }
@@ -77,7 +81,8 @@ impl JobClient {
     /// Returns once the job is durable. After `Unknown` it is safe to submit it again.
     pub async fn submit(&self, job: &Submission) -> Result<JobStatus> {
         let nonce = self.host.random();
-        let request = |holder| Request::Submit { spec: job.text.clone(), nonce, again: job.again, holder };
+        let request =
+            |holder| Request::Submit { spec: job.text.clone(), nonce, again: job.again, holder, fence: self.warrant() };
         match self.call_for_holder(request, job.bundle.clone()).await {
             Err(Refusal::Mistake(mistake)) => Err(job.explain(mistake)),
             answer => status_in(answer.map_err(error_in)?),
@@ -94,8 +99,14 @@ impl JobClient {
     /// failed maps.
     pub async fn resume_with(&self, name: &str, accept: &[FsPath], skip_failed: bool) -> Result<JobStatus> {
         let nonce = self.host.random();
-        let request =
-            |holder| Request::Resume { job: self.which(name), accept: accept.to_vec(), nonce, holder, skip_failed };
+        let request = |holder| Request::Resume {
+            job: self.which(name),
+            accept: accept.to_vec(),
+            nonce,
+            holder,
+            skip_failed,
+            fence: self.warrant(),
+        };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
 
@@ -253,19 +264,21 @@ impl JobClient {
 
     /// Makes the queue if there is none. For administrators.
     pub async fn set_queue(&self, name: &str, change: QueueChange) -> Result<()> {
-        self.call(Request::SetQueue { name: name.to_owned(), change: Some(change) }).await.map(drop)
+        self.call(Request::SetQueue { name: name.to_owned(), change: Some(change), fence: self.warrant() })
+            .await
+            .map(drop)
     }
 
     /// It must have no work. For administrators.
     pub async fn remove_queue(&self, name: &str) -> Result<()> {
-        self.call(Request::SetQueue { name: name.to_owned(), change: None }).await.map(drop)
+        self.call(Request::SetQueue { name: name.to_owned(), change: None, fence: self.warrant() }).await.map(drop)
     }
 
     /// Notes which job it has asked a scheduler to cancel, if it got so far. With no answer, that may have been done.
     pub async fn cancel_and_note(&self, name: &str, meant: &mut Option<JobId>) -> Result<JobStatus> {
         let request = |holder: Option<Holder>| {
             *meant = holder.map(|holder| holder.id);
-            Request::Cancel { job: self.which(name), holder }
+            Request::Cancel { job: self.which(name), holder, fence: self.warrant() }
         };
         status_in(self.call_for_holder(request, Bytes::new()).await.map_err(error_in)?)
     }
@@ -279,7 +292,7 @@ impl JobClient {
 
     /// Takes a worker out of service, or back in. That lasts through restarts. For administrators.
     pub async fn set_drained(&self, worker: NodeName, is_drained: bool) -> Result<()> {
-        self.call(Request::SetDrained { worker, is_drained }).await.map(drop)
+        self.call(Request::SetDrained { worker, is_drained, fence: self.warrant() }).await.map(drop)
     }
 
     /// Waits until a worker that is out of service runs nothing.
@@ -316,6 +329,11 @@ impl JobClient {
         }
     }
 
+    fn warrant(&self) -> Option<Box<Warrant>> {
+        self.fence.as_ref()?.warrant().cloned().map(Box::new)
+    }
+
+    /// A scheduler of release 0.5.0 knows no [fence](Request::fence).
     async fn check_run_lasts(&self) -> Result<()> {
         if let Some(fence) = &self.fence { Box::pin(fence.check_run_lasts()).await } else { Ok(()) }
     }

@@ -85,7 +85,14 @@ pub struct Holder {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// The body is the job's bundle, and `nonce` tells a repeat from a new submission. Answered by `Job`.
-    Submit { spec: String, nonce: u64, again: bool, holder: Option<Holder> },
+    Submit {
+        spec: String,
+        nonce: u64,
+        again: bool,
+        holder: Option<Holder>,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
+    },
     /// Answered by `Job`.
     Resume {
         job: WhichJob,
@@ -94,6 +101,8 @@ pub enum Request {
         holder: Option<Holder>,
         #[serde(with = "Since::<4>")]
         skip_failed: bool,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
     },
     /// With an `id`, it is about that job even if the name has passed to another. Answered by `Job`; with `hold`, only
     /// once the job ends or [`HOLD_TIME`] has passed.
@@ -102,7 +111,12 @@ pub enum Request {
     /// beside their input. Answered by `Staleness`.
     Check { job: WhichJob, id: String, only_reads: bool },
     /// Answered by `Job`, once it has ended.
-    Cancel { job: WhichJob, holder: Option<Holder> },
+    Cancel {
+        job: WhichJob,
+        holder: Option<Holder>,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
+    },
     /// Answered by `Jobs`.
     List { after: Option<String> },
     /// Answered by `Attempts`: those not yet saved, and the saved pages that follow `after`.
@@ -134,21 +148,49 @@ pub enum Request {
     Drain { enrolment: Enrolment },
 
     /// An administrator takes a worker out of service, or back in. Answered by `Done`. Since format 3.
-    SetDrained { worker: NodeName, is_drained: bool },
+    SetDrained {
+        worker: NodeName,
+        is_drained: bool,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
+    },
     /// What a worker that is out of service still runs. Answered by `Draining`. Since format 3.
     DrainProgress { worker: NodeName },
 
     /// From a user, or from a worker with the warrant of the `run` that asks. Answered by `Script`. Since format 4.
-    Script { run: Option<Box<Warrant>>, request: ScriptRequest },
+    Script {
+        run: Option<Box<Warrant>>,
+        request: ScriptRequest,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
+    },
     /// Answered by `Done`. The worker holds these runs until each is released. Since format 4.
     ScriptsEnded { enrolment: Enrolment, updates: Vec<ScriptUpdate> },
     /// An administrator makes or changes a queue, or with no `change` removes it. Answered by `Done`. Since format 4.
-    SetQueue { name: String, change: Option<QueueChange> },
+    SetQueue {
+        name: String,
+        change: Option<QueueChange>,
+        #[serde(with = "Since::<6>")]
+        fence: Option<Box<Warrant>>,
+    },
     /// Answered by `Origin`. Since format 4.
     Why { path: FsPath },
 }
 
 impl Request {
+    /// The warrant of the batch script that has sent it with its submitter's key. It is refused once that run has ended.
+    pub fn fence(&self) -> Option<&Warrant> {
+        match self {
+            Self::Submit { fence, .. }
+            | Self::Resume { fence, .. }
+            | Self::Cancel { fence, .. }
+            | Self::SetDrained { fence, .. }
+            | Self::Script { fence, .. }
+            | Self::SetQueue { fence, .. } => fence.as_deref(),
+            _ => None,
+        }
+    }
+
     /// The worker that it claims to come from, if any.
     pub fn worker(&self) -> Option<NodeName> {
         match self {

@@ -33,14 +33,8 @@ impl ScriptClient {
     /// It rides out a change of scheduler for up to `timeout`. A worker gives the warrant of a `run`, and acts as its submitter.
     pub fn new(host: &Host, link: Arc<SchedulerLink>, timeout: Duration, run: Option<Warrant>) -> Self {
         Self::over(host, move |request| {
-            let (link, request) = (link.clone(), Request::Script { run: run.clone().map(Box::new), request });
-            async move {
-                match link.call(&request, Bytes::new(), timeout).await {
-                    Ok(Response::Script(response)) => Ok(response),
-                    Err(Refusal::Failed(error)) => Err(error),
-                    _ => Err(unexpected()),
-                }
-            }
+            let (link, run) = (link.clone(), run.clone().map(Box::new));
+            async move { send(&link, Request::Script { run, request, fence: None }, timeout).await }
         })
     }
 
@@ -115,6 +109,14 @@ impl ScriptClient {
     async fn ask(&self, request: ScriptRequest) -> Result<ScriptResponse> {
         let answer = self.call(request).await;
         answer.map_err(|error| if error.kind == ErrorKind::Unknown { Error::unavailable(error.message) } else { error })
+    }
+}
+
+pub(crate) async fn send(link: &SchedulerLink, request: Request, timeout: Duration) -> Result<ScriptResponse> {
+    match link.call(&request, Bytes::new(), timeout).await {
+        Ok(Response::Script(response)) => Ok(response),
+        Err(Refusal::Failed(error)) => Err(error),
+        _ => Err(unexpected()),
     }
 }
 

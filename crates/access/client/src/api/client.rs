@@ -44,9 +44,14 @@ impl Client {
         Ok(client)
     }
 
+    /// That of the job or the run of a script for which it acts, or by which it is fenced.
+    pub fn warrant(&self) -> Option<&Warrant> {
+        self.login.warrant()
+    }
+
     /// Fails if it was made in a batch script whose run has ended. Call it before a change that is no transaction.
     pub async fn check_run_lasts(&self) -> Result<()> {
-        if self.login.fence().is_some() {
+        if self.warrant().is_some() {
             self.transact(|txn| async move { txn.stat(&FsPath::root()).await }).await?;
         }
         Ok(())

@@ -49,6 +49,7 @@ pub(crate) struct Submitted<'a> {
     pub nonce: u64,
     pub again: bool,
     pub holder: Option<Holder>,
+    pub run_folder: Option<FsPath>,
 }
 
 struct Checked {
@@ -134,7 +135,7 @@ impl Active {
             let (id, job) = (job.id, Job { rules, awaited, ships_files, submitted_ms, ..job });
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = NameRecord::new(id, digest, it.nonce, predecessors, status, holder);
-            let contents = JobContents { bundle: it.bundle.clone(), inherited };
+            let contents = JobContents { bundle: it.bundle.clone(), inherited, run_folder: it.run_folder.clone() };
             let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);

@@ -15,6 +15,7 @@ use pactfs_job_api::protocol::{
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
 use pactfs_job_api::{JobStatus, SchedulerStatus, Stage, WorkerStatus};
 use pactfs_net::{Call, Caller};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::{Error, NodeName, Role, User, coordinator};
 
 use super::Active;
@@ -23,6 +24,8 @@ use crate::board::Board;
 use crate::clock::TICK;
 use crate::lease;
 use crate::ledger::name_record::NameRecord;
+use crate::ledger::persist;
+use crate::ledger::registry::check_run_lasts;
 use crate::progress::JobProgress;
 
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
@@ -45,6 +48,10 @@ impl Active {
         let user = || peer.user().ok_or_else(refused);
         if request.worker().is_some_and(|worker| *worker != *peer.name) {
             return Err(refused().into());
+        }
+        let run_folder = request.fence().and_then(Warrant::run_folder);
+        if run_folder.is_some() {
+            Box::pin(persist(&self.host, || check_run_lasts(&self.ledger.client, run_folder.as_ref()))).await?;
         }
         match (peer.role, request) {
             (Role::Worker, Request::Heartbeat { worker, disk_wait }) => {
@@ -82,24 +89,24 @@ impl Active {
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
-            (_, Request::Script { run, request }) => {
+            (_, Request::Script { run, request, .. }) => {
                 Box::pin(self.answer_script(&peer, run.as_deref(), request)).await.map(Response::Script)
             }
-            (_, Request::SetDrained { worker, is_drained }) => {
+            (_, Request::SetDrained { worker, is_drained, .. }) => {
                 Ok(self.set_drained(&user()?, worker, is_drained).await.map(|()| Response::Done)?)
             }
-            (_, Request::SetQueue { name, change }) => {
+            (_, Request::SetQueue { name, change, .. }) => {
                 Ok(self.set_queue(&user()?, name, change).await.map(|()| Response::Done)?)
             }
             (_, Request::DrainProgress { worker }) => {
                 Ok(Response::Draining(user().and_then(|_| self.step(|board| board.drain_progress(worker)))?))
             }
             (_, Request::Overview) => Ok(Response::Overview(self.overview_for(&user()?))),
-            (_, Request::Submit { spec, nonce, again, holder }) => self
-                .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder })
+            (_, Request::Submit { spec, nonce, again, holder, .. }) => self
+                .submit(&peer, Submitted { text: &spec, bundle: body, nonce, again, holder, run_folder })
                 .await
                 .map(Response::Job),
-            (_, Request::Resume { job, accept, nonce, holder, skip_failed }) => Ok(Response::Job(
+            (_, Request::Resume { job, accept, nonce, holder, skip_failed, .. }) => Ok(Response::Job(
                 self.resume(&peer, &job.resolve(&user()?)?, accept, skip_failed, nonce, holder).await?,
             )),
             (_, Request::Status { job, id, hold }) => {
@@ -109,7 +116,7 @@ impl Active {
                 let (name, caller) = (job.resolve(&user()?)?, self.submitter_with(&peer).await?);
                 Ok(Response::Staleness(self.staleness(&caller, &name, &id, only_reads).await?))
             }
-            (_, Request::Cancel { job, holder }) => {
+            (_, Request::Cancel { job, holder, .. }) => {
                 Ok(Response::Job(self.cancel(&job.resolve(&user()?)?, holder).await?))
             }
             (_, Request::Why { path }) => Ok(Response::Origin(self.why(&peer, &path).await?)),

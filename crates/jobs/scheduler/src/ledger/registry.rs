@@ -37,6 +37,18 @@ const LARGE_VALUE: &str = "value";
 pub(crate) struct JobContents {
     pub bundle: Bytes,
     pub inherited: Inherited,
+    /// That of the batch script's run which submits it.
+    pub run_folder: Option<FsPath>,
+}
+
+/// In a transaction this conflicts with the run's end.
+pub(crate) async fn check_run_lasts(files: &pactfs_client::Files, run_folder: Option<&FsPath>) -> Result<()> {
+    match run_folder {
+        Some(folder) if !files.exists(folder).await? => {
+            Err(pactfs_types::Error::denied("this run of a script has ended or was given up, and can do nothing more"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Writing.
@@ -57,6 +69,7 @@ impl Ledger {
                 [record, None, _] if holder_in(record.as_ref())? != holder => return Ok(None),
                 [.., kept] => delete_earlier_pins(&txn, kept).await?,
             }
+            check_run_lasts(&txn, with.run_folder.as_ref()).await?;
             let (job, pinning) = pin_unless_waiting(&txn, job.clone())?;
             let mut change = txn.change().await?;
             change.extend(holder.map(|_| Op::Remove { path: name.record(), what: Removal::Tree }));

@@ -14,7 +14,7 @@ use std::os::fd::OwnedFd;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use pactfs_client::{CLUSTER_VARIABLE, RUN_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
+use pactfs_client::{CLUSTER_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
 use pactfs_mount::{LogCopy, Scope};
@@ -117,7 +117,7 @@ async fn work(
         }
         mount.settle_for_participants(socket).await.map_err(io::Error::other)?;
         let mut launch = run.launch(copies.is_some().then(|| run.logs()));
-        launch.environment.retain(|(name, _)| name != CLUSTER_VARIABLE && name != RUN_VARIABLE);
+        launch.environment.retain(|(name, _)| name != CLUSTER_VARIABLE);
         let joining = [(TRANSACTION_VARIABLE, socket.into()), (TRANSACTION_CLUSTER_VARIABLE, "".into())];
         let variables = joining.into_iter().chain(mount_variables(socket, run.site.path.as_str().as_ref()));
         launch.environment.extend(variables.map(|(name, value)| (name.into(), value)));
@@ -128,6 +128,7 @@ async fn work(
         finish(mount).await?;
         sharing.check_finished()?;
         sharing.failed_read().map_or(Ok(()), Err)?;
+        run.trouble.check_none(&run.host).await?;
         ending.note = home::keep(run, Scope::Transaction(txn.files())).await?;
         Ok(Some(txn.clone()))
     };

@@ -34,7 +34,7 @@ async fn submissions_that_arrive_together_do_not_pass_the_limit_on_a_users_jobs(
     let scheduler = &target.channel::<Scheduling>(&eve.network, "sched1");
     let submit = async |nth: u64| {
         let spec = format!("name = 'j{nth}'\ninput = ['/in']\noutput = '/out{nth}'\nmap.command = 'sleep 3000'");
-        let request = jobs::Request::Submit { spec, nonce: nth + 1, again: false, holder: None };
+        let request = jobs::Request::Submit { spec, nonce: nth + 1, again: false, holder: None, fence: None };
         loop {
             match scheduler.call(&request, 5 * LONG).await.unwrap() {
                 Ok(_) => return true,

@@ -102,12 +102,17 @@ async fn refusals_of_changes_fit_in_a_frame() {
 async fn a_huge_spec_or_name_of_a_job_is_not_multiplied() {
     let target = Target::with_jobs();
     let scheduler = target.channel::<Scheduling>(&target.peer(Role::User, "eve").network, "sched1");
-    let request = jobs::Request::Submit { spec: "\n".repeat(60 << 20), nonce: 1, again: false, holder: None };
+    let request =
+        jobs::Request::Submit { spec: "\n".repeat(60 << 20), nonce: 1, again: false, holder: None, fence: None };
     while !matches!(scheduler.call(&request, LONG).await.unwrap(), Err(jobs::Refusal::Mistake(_))) {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     let job = jobs::WhichJob { user: None, name: "\u{1}".repeat(60 << 20) };
-    scheduler.call(&jobs::Request::Cancel { job, holder: None }, LONG).await.expect("it is answered").unwrap_err();
+    scheduler
+        .call(&jobs::Request::Cancel { job, holder: None, fence: None }, LONG)
+        .await
+        .expect("it is answered")
+        .unwrap_err();
     let status = format!("/proc/{}/status", target.cluster.node("sched1").unwrap().pid.unwrap());
     let peak_kib: u64 = target.cluster.sh(&format!("awk '/VmHWM/ {{print $2}}' {status}")).trim().parse().unwrap();
     assert!(peak_kib < 8 * (60 << 10), "{peak_kib} KiB");

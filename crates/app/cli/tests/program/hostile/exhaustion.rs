@@ -181,8 +181,10 @@ async fn a_deeply_nested_spec_does_not_overflow_a_schedulers_stack() {
     let scheduler = target.channel::<Scheduling>(&target.peer(Role::User, "eve").network, "sched1");
     target.cluster.sh("pactfs job list");
     let spec = format!("split={}1{}", format!("{{{}=", ["a"; 79].join(".")).repeat(79), "}".repeat(79));
-    let answer =
-        scheduler.call(&jobs::Request::Submit { spec, nonce: 0, again: false, holder: None }, LONG).await.unwrap();
+    let answer = scheduler
+        .call(&jobs::Request::Submit { spec, nonce: 0, again: false, holder: None, fence: None }, LONG)
+        .await
+        .unwrap();
     assert!(matches!(&answer, Err(jobs::Refusal::Mistake(it)) if it.message.contains("nested")), "{answer:?}");
     target.assert_unharmed();
 }

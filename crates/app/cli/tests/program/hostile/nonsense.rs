@@ -167,7 +167,9 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
         );
         let bundle = fuzzer.invent::<std::collections::BTreeMap<String, (bool, Bytes)>>();
         let bundle = if fuzzer.one_in(4) { pactfs_types::wire::encode(&bundle) } else { Bytes::new() };
-        call(&eve, jobs::Request::Submit { spec, nonce: round, again: false, holder: None }, bundle).await.unwrap();
+        call(&eve, jobs::Request::Submit { spec, nonce: round, again: false, holder: None, fence: None }, bundle)
+            .await
+            .unwrap();
 
         let enrol = jobs::Enrol { worker: "rogue".parse().unwrap(), term_seen: Default::default(), ..fuzzer.invent() };
         let enrolled = call(&rogue, jobs::Request::Enrol(enrol), Bytes::new()).await;
@@ -191,8 +193,11 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
             _ = call(&rogue, jobs::Request::Report { enrolment, sent: 0, updates }, Bytes::new()).await;
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
         }
-        let cancel =
-            |holder| jobs::Request::Cancel { job: jobs::WhichJob { user: None, name: format!("job{round}") }, holder };
+        let cancel = |holder| jobs::Request::Cancel {
+            job: jobs::WhichJob { user: None, name: format!("job{round}") },
+            holder,
+            fence: None,
+        };
         if let Err(jobs::Refusal::HeldBy(job)) = call(&eve, cancel(None), Bytes::new()).await {
             _ = call(&eve, cancel(Some(job)), Bytes::new()).await;
         }

@@ -18,7 +18,7 @@ async fn a_repeated_cancellation_is_answered_for_the_job_that_it_ended() {
     let scheduler = target.channel::<Scheduling>(&target.peer(Role::User, "eve").network, "sched1");
     let cancel = async |holder| loop {
         let job = jobs::WhichJob { user: None, name: "j".to_owned() };
-        match scheduler.call(&jobs::Request::Cancel { job, holder }, 5 * LONG).await.unwrap() {
+        match scheduler.call(&jobs::Request::Cancel { job, holder, fence: None }, 5 * LONG).await.unwrap() {
             Ok(jobs::Response::Job(status)) => return Ok((status.id, status.state)),
             Err(jobs::Refusal::HeldBy(job)) => return Err(job),
             Err(jobs::Refusal::Standby | jobs::Refusal::Deposed) => tokio::time::sleep(LONG / 100).await,

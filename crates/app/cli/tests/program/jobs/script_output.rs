@@ -48,6 +48,46 @@ fn an_atomic_script_whose_log_does_not_fit_commits_nothing() {
 }
 
 #[test]
+fn so_does_what_an_atomic_one_does() {
+    let Some(rig) = rig_without_accounts() else { return };
+    let id = submit(&rig, "--atomic", "echo $PACTFS_RUN > $LOCAL/run");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    let late = format!("{AS_ADA}; PACTFS_RUN=$(cat local/run) pactfs mkdir /ada/late");
+    rig.try_sh(&late).failed(1, "has ended or was given up");
+}
+
+#[test]
+fn so_does_a_submission_that_is_on_its_way() {
+    let Some(rig) = rig_without_accounts() else { return };
+    rig.put("/in", "x\n");
+    rig.sh("pactfs chmod 777 /");
+    ["begun", "submitting"].into_iter().for_each(|failpoint| rig.arm(failpoint));
+    let id = submit(&rig, "", "echo $PACTFS_RUN > $LOCAL/run; failpoint begun");
+    rig.reach("begun");
+    let spec = rig.spec("late", "/in", "map.command = 'cat'");
+    rig.sh(&format!(
+        "{AS_ADA}; (PACTFS_RUN=$(cat local/run) pactfs job submit {spec} || :; touch ended) > said 2>&1 &"
+    ));
+    rig.reach("submitting");
+    rig.release("begun");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    rig.release("submitting");
+    eventually("it was answered", || rig.scratch().join("ended").exists());
+    check_says(&rig.sh("cat said"), &["has ended or was given up"]);
+}
+
+#[test]
+fn a_run_that_was_given_up_frees_its_locks_though_no_scheduler_tells_its_worker() {
+    let Some(rig) = can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 2))) else { return };
+    rig.arm("locked");
+    submit(&rig, "--no-requeue", "exec 9> lock; flock 9; failpoint locked");
+    rig.reach("locked");
+    // That is how a scheduler gives it up.
+    rig.sh("cd=/.pactfs/jobs/scripts/running; pactfs rm -r $cd/$(pactfs ls $cd)");
+    check_ends(&rig, &submit(&rig, "", "flock lock true"), &["JobState=COMPLETED"]);
+}
+
+#[test]
 fn a_script_that_ignores_a_refused_write_has_not_completed() {
     if !can_mount_as_root() {
         return;
