@@ -92,6 +92,8 @@ pub enum Request {
         near: Option<String>,
         avoid: Vec<NodeName>,
         stored_bytes: u64,
+        #[serde(with = "crate::format::Since::<6>")]
+        warrant: Option<Box<Warrant>>,
     },
     /// Answered by `Outcome`, which is `Committed` if the commit came first.
     Abort { txn: TxnId },

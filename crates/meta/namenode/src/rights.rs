@@ -42,8 +42,7 @@ pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Del
 /// Checks a request within a session that `peer` has opened for `user`.
 ///
 /// A worker keeps one session for all of a user's jobs, since opening one costs a commit. So the session alone gives
-/// it no rights over files, and each request that runs steps, or is a side read, shows a warrant again. One for write
-/// tickets shows none: its blocks stay garbage unless a commit names them.
+/// it no rights over files, and each request that runs steps, asks for write tickets or is a side read shows a warrant again.
 pub(crate) fn check_still_acts_for(
     view: ReadView,
     peer: &Identity,

@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_host::Task;
 use pactfs_types::config::{Layout, check_copies};
 use pactfs_types::datanode::{PART_BYTES, ReadPermit};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Piece, Step};
 use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::{BlockId, Error, FsPath, Result, TxnId};
@@ -118,11 +119,12 @@ impl OwnBlocks {
     pub fn new(
         plane: Arc<DataPlane>,
         txn: TxnId,
+        warrant: Option<Warrant>,
         layout: Layout,
         may_stream: bool,
         session_uploads: watch::Sender<()>,
     ) -> Arc<Self> {
-        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, may_stream));
+        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, warrant, may_stream));
         Arc::new(Self {
             plane,
             txn,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
 use pactfs_types::{NodeName, Result, TxnId};
 use parking_lot::Mutex;
@@ -27,6 +28,7 @@ pub const RENEWAL_GAP: Duration = Duration::from_millis(TICKET_LIFE_MS / 8);
 pub struct Tickets {
     cluster: Arc<ClusterLink>,
     txn: TxnId,
+    warrant: Option<Box<Warrant>>,
     /// When the transaction began.
     pub began: Instant,
     /// Whether every datanode knows how to take a part from another.
@@ -46,12 +48,13 @@ struct HeldTicket {
 }
 
 impl Tickets {
-    pub fn new(cluster: Arc<ClusterLink>, txn: TxnId, may_pass_parts: bool) -> Self {
+    pub fn new(cluster: Arc<ClusterLink>, txn: TxnId, warrant: Option<Warrant>, may_pass_parts: bool) -> Self {
         let (stored_bytes, in_hand, renewed_at) = Default::default();
         Self {
             began: cluster.host.now(),
             cluster,
             txn,
+            warrant: warrant.map(Box::new),
             may_pass_parts,
             stored_bytes,
             in_hand,
@@ -113,8 +116,8 @@ impl Tickets {
     ) -> Result<Vec<Signed<WriteTicket>>> {
         let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
         let (near, avoid) = (cluster.options.near.clone(), cluster.datanodes.suspects());
-        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
-        let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid, stored_bytes };
+        let (stored_bytes, warrant) = (self.stored_bytes.load(Ordering::Relaxed), self.warrant.clone());
+        let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid, stored_bytes, warrant };
         let tickets = match cluster.ask_until(&request, deadline).await? {
             Response::Tickets(tickets) if tickets.len() == count as usize => tickets,
             _ => return Err(unexpected()),

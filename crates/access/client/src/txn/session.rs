@@ -102,7 +102,8 @@ impl ClientSession {
     pub fn begin(self: &Arc<Self>, plane: &Arc<DataPlane>, start: Start, warrant: Option<Warrant>) -> Arc<Driver> {
         let mut state = self.state.lock();
         let (id, session) = (TxnId { session: self.id, seq: state.next_seq }, self.clone());
-        let blocks = OwnBlocks::new(plane.clone(), id, self.layout, self.may_stream, self.uploads.clone());
+        let blocks =
+            OwnBlocks::new(plane.clone(), id, warrant.clone(), self.layout, self.may_stream, self.uploads.clone());
         let driver = Driver::new(plane.clone(), blocks, start, warrant, move || session.forget(id));
         state.next_seq += 1;
         state.open.insert(id.seq, Arc::downgrade(&driver));

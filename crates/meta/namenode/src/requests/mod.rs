@@ -77,7 +77,8 @@ impl Coordinator {
                     executed => Ok(Response::Executed(executed)),
                 }
             }
-            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes } => {
+            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, warrant } => {
+                self.check_may_store(peer, txn, warrant.as_deref()).await?;
                 self.check_overdraft(peer, txn, stored_bytes)?;
                 let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
                 self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await

@@ -3,19 +3,42 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{Refusal, Response};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Bearer, WriteTicket};
-use pactfs_types::{BlockId, Error, FilesystemId, Identity, NAME_BYTES_MAX, NodeName, Role, TxnId};
+use pactfs_types::{BlockId, Error, FilesystemId, Format, Identity, NAME_BYTES_MAX, NodeName, Role, TxnId};
 use std::sync::Arc;
 
 use pactfs_types::op::{Answer, StepResult};
 
 use super::end::expired;
 use crate::coordinator::Coordinator;
+use crate::rights::check_still_acts_for;
 use crate::txn_table;
 
 /// Placement searches this list many times over, under a lock that commits need.
 const AVOIDED_MAX: usize = 2048;
+
 impl Coordinator {
+    /// Workers of release 0.5.0 show no warrant here, so none is required until they have all gone.
+    pub(super) async fn check_may_store(
+        &self,
+        peer: &Identity,
+        txn: TxnId,
+        warrant: Option<&Warrant>,
+    ) -> Result<(), Refusal> {
+        if peer.role == Role::Worker
+            && (warrant.is_some() || ReadView::newest(&self.store).format_in_force() >= Some(Format(6)))
+            && let Some(session) = self.sessions.get_own(txn.session, peer)?
+        {
+            let warranted = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant);
+            if let Err(refusal) = warranted {
+                self.leadership.confirm_for_client().await?;
+                return Err(refusal.into());
+            }
+        }
+        Ok(())
+    }
+
     /// Chooses datanodes for each of these blocks of `txn`, and signs a ticket to write it there.
     pub(super) async fn allocate(
         self: &Arc<Self>,

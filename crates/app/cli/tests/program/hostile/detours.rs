@@ -148,7 +148,16 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
     let (session, txn) = (SessionId(1), TxnId { session: SessionId(1), seq: 0 });
     let renewal = Renewal { session, reign: Reign(0), next_seq: 0, open: vec![] };
     let execute = first_request(txn, vec![]);
-    let allocate = Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 };
+    let allocate = Request::Allocate {
+        txn,
+        first: 0,
+        count: 1,
+        copies: 2,
+        near: None,
+        avoid: vec![],
+        stored_bytes: 0,
+        warrant: None,
+    };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {
         let head = Formats::KNOWN.newest.encode(&request);
         let flood = async |_| {

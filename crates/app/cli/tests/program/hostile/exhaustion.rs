@@ -94,8 +94,16 @@ async fn a_writer_may_avoid_only_so_many_datanodes() {
     let target = Target::new();
     let eve = target.peer(Role::User, "eve");
     let avoid = vec!["nobody".parse().unwrap(); 1_000_000];
-    let request =
-        Request::Allocate { txn: eve.begin().await, first: 0, count: 1, copies: 3, near: None, avoid, stored_bytes: 0 };
+    let request = Request::Allocate {
+        txn: eve.begin().await,
+        first: 0,
+        count: 1,
+        copies: 3,
+        near: None,
+        avoid,
+        stored_bytes: 0,
+        warrant: None,
+    };
     let answer = eve.coordinator.call(&request, LONG).await.unwrap();
     assert!(matches!(answer, Err(Refusal::Failed(_))), "{answer:?}");
 }

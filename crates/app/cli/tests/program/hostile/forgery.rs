@@ -195,7 +195,16 @@ async fn nobody_else_can_use_or_end_a_session() {
         Request::CloseSession { session: txn.session },
         Request::Renew(pactfs_types::coordinator::Renewal { session: txn.session, ..fuzzer.invent() }),
         Request::Execute(Execute { txn, ..fuzzer.invent() }),
-        Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 },
+        Request::Allocate {
+            txn,
+            first: 0,
+            count: 1,
+            copies: 2,
+            near: None,
+            avoid: vec![],
+            stored_bytes: 0,
+            warrant: None,
+        },
     ] {
         assert_fails(ErrorKind::Denied, eve.ask(request).await);
     }

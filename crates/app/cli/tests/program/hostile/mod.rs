@@ -129,7 +129,16 @@ impl Peer<'_> {
 
     async fn ticket(&self, txn: TxnId) -> Signed<WriteTicket> {
         match self
-            .ask(Request::Allocate { txn, first: 0, count: 1, copies: 2, near: None, avoid: vec![], stored_bytes: 0 })
+            .ask(Request::Allocate {
+                txn,
+                first: 0,
+                count: 1,
+                copies: 2,
+                near: None,
+                avoid: vec![],
+                stored_bytes: 0,
+                warrant: None,
+            })
             .await
         {
             Ok(Response::Tickets(mut tickets)) => tickets.remove(0),

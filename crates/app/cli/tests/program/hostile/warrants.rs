@@ -116,8 +116,16 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     let read = SideRead { grant: grant.clone(), ticket, path: path("/ada"), offset: 0, length: 4, warrant: shown };
     let side_read = async || thief.ask(Request::SideRead(Box::new(read.clone()))).await;
     assert!(matches!(side_read().await, Ok(Response::Located(Some(_)))));
+    let allocate = async |warrant: Option<&Warrant>| {
+        let (txn, warrant) = (TxnId { session, seq: 3 }, warrant.cloned().map(Box::new));
+        let (near, avoid) = Default::default();
+        thief.ask(Request::Allocate { txn, first: 0, count: 1, copies: 2, near, avoid, stored_bytes: 0, warrant }).await
+    };
+    allocate(Some(&warrant)).await.unwrap();
 
     target.cluster.sh("pactfs --cluster ada.toml job cancel job");
+    assert_denied(allocate(Some(&warrant)).await);
+    assert_denied(allocate(None).await);
     assert!(matches!(side_read().await, Ok(Response::Located(None))));
     assert_denied(query(&warrant, "/ada").await);
     assert_denied(execute(1, Start::Granted(grant), 1, Some(&warrant)).await);
