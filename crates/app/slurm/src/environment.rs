@@ -10,6 +10,8 @@ pub type Environment = BTreeMap<OsString, OsString>;
 /// For a script that is given none, as a login would set it.
 const PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 const LOGIN_VARIABLES: [&str; 4] = ["HOME", "USER", "LOGNAME", "SHELL"];
+/// Carries the `--export` of `sbatch` to `srun`.
+pub const EXPORT_VARIABLE: &str = "SLURM_EXPORT_ENV";
 
 /// Slurm's own variables always pass, and so do those that a login sets.
 pub fn exported(own: &Environment, export: &str) -> Result<Environment> {
@@ -25,6 +27,25 @@ pub fn exported(own: &Environment, export: &str) -> Result<Environment> {
         .extend(items.iter().filter_map(|item| item.split_once('=')).map(|(name, value)| (name.into(), value.into())));
     passed.entry("PATH".into()).or_insert_with(|| PATH.into());
     Ok(passed)
+}
+
+/// As in Slurm, a step gets nothing from a login, and the variables that it inherits outweigh the list's values.
+pub fn exported_to_step(own: &Environment, export: &str) -> Environment {
+    let items = split_outside_quotes(export).into_iter().take_while(|item| !item.eq_ignore_ascii_case("NONE"));
+    let (mut passed, mut takes_all) = (Environment::new(), false);
+    for item in items {
+        takes_all |= item.eq_ignore_ascii_case("ALL");
+        passed.extend(match item.split_once('=') {
+            Some((name, value)) => Some((name.into(), value.into())),
+            None => own.get(OsStr::new(item)).map(|value| (item.into(), value.clone())),
+        });
+    }
+    let inherited = own.iter().filter(|(name, _)| takes_all || starts_with(name, "SLURM"));
+    passed.extend(inherited.map(|(name, value)| (name.clone(), value.clone())));
+    if let Some(folder) = own.get(OsStr::new("TMPDIR")) {
+        passed.entry("TMPDIR".into()).or_insert_with(|| folder.clone());
+    }
+    passed
 }
 
 pub fn starts_with(name: &OsStr, start: &str) -> bool {

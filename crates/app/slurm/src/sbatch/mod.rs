@@ -20,7 +20,7 @@ use rustix::process::umask;
 
 use self::flags::Flags;
 use self::needs::Needs;
-use crate::environment::{Environment, exported, starts_with};
+use crate::environment::{EXPORT_VARIABLE, Environment, exported, starts_with};
 use crate::flags::{CLUSTER_NAME, parse};
 use crate::login::Login;
 use crate::syntax::array;
@@ -119,6 +119,9 @@ fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs
     let outer = Vec::from_iter(JOBS_VARIABLES.split(' ').map(|start| format!("SLURM_{start}")));
     own.retain(|name, _| !outer.iter().any(|start| starts_with(name, start)));
     let mut passed = exported(&own, &flags.export)?;
+    if !flags.export.eq_ignore_ascii_case("ALL") {
+        passed.entry(EXPORT_VARIABLE.into()).or_insert_with(|| flags.export.clone().into());
+    }
     let step = flags.array.as_ref().map(|spec| ("SLURM_ARRAY_TASK_STEP", array::step(&spec.indexes).into()));
     passed.extend(needs.variables.iter().chain(&step).map(|(name, number)| (name.into(), number.to_string().into())));
     passed.extend([

@@ -10,6 +10,7 @@ use std::io::{Seek, Write};
 use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
@@ -20,10 +21,10 @@ use std::{env, io};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
 use pactfs_job_api::scripts::{ArrayTask, STEPS_VARIABLE, ScriptId, ScriptSpec, ScriptStatus};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::{FdFlags, fcntl_setfd};
 
-use crate::environment::{Environment, exported, starts_with};
+use crate::environment::{EXPORT_VARIABLE, Environment, exported_to_step, starts_with};
 use crate::flags::{one_node, positive};
 use crate::login::Login;
 use crate::syntax::{gres, memory};
@@ -75,7 +76,7 @@ pub struct Flags {
     #[arg(long, value_name = "MODE", env = "SLURM_OPEN_MODE", value_parser = ["append", "truncate", "a", "t"], hide_possible_values = true)]
     open_mode: Option<String>,
     /// Which variables it gets
-    #[arg(long, value_name = "LIST", default_value = "ALL")]
+    #[arg(long, value_name = "LIST", env = EXPORT_VARIABLE, default_value = "ALL")]
     export: String,
     /// For %x in those files' names
     #[arg(short = 'J', long, value_name = "NAME", env = "SLURM_JOB_NAME", default_value = "")]
@@ -107,8 +108,8 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     let step = next_step().context("cannot number this step")?;
 
     let own = Environment::from_iter(env::vars_os());
-    let mut command = Command::new(program);
-    command.args(arguments).env_clear().envs(exported(&own, &flags.export)?);
+    let mut command = Command::new(on_own_path(program));
+    command.arg0(program).args(arguments).env_clear().envs(exported_to_step(&own, &flags.export));
     // They carry the job's rights.
     command.envs(own.iter().filter(|(name, _)| starts_with(name, "PACTFS_")));
     // By the first, the worker tells steps from the rest of the script.
@@ -132,6 +133,14 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
             Ok(CANNOT_START)
         }
     }
+}
+
+/// The step may get another `PATH`, or none.
+fn on_own_path(program: &OsString) -> PathBuf {
+    let folders = env::var_os("PATH").filter(|_| !program.as_encoded_bytes().contains(&b'/')).unwrap_or_default();
+    let mut places =
+        env::split_paths(&folders).filter(|folder| folder.is_absolute()).map(|folder| folder.join(program));
+    places.find(|it| it.is_file() && rustix::fs::access(it, Access::EXEC_OK).is_ok()).unwrap_or_else(|| program.into())
 }
 
 fn next_step() -> io::Result<u64> {

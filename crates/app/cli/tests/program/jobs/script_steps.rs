@@ -117,3 +117,14 @@ fn a_step_that_has_left_the_group_of_srun_still_gets_its_signals() {
         set +m; until test -e ready; do sleep 0.1; done; kill -- -$!; wait $!";
     check_ends(&rig, &submit(&rig, "", commands), &["ExitCode=143:0"]);
 }
+
+/// Slurm 22.05 prints the same.
+#[test]
+fn a_step_inherits_the_export_of_its_script() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"printf '#!/bin/sh\necho $A/$B/$C/$USER' > $TMPDIR/show; chmod +x $TMPDIR/show
+        export PATH=$TMPDIR:$PATH A=changed B=own USER=ada
+        srun show; srun --export=NONE show; srun --export=B show; srun --export=ALL,B=given,C=new show"#;
+    check_ends(&rig, &submit(&rig, "-o log --export=A=first", commands), &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "log"), "first///\n///\n/own//\nchanged/own/new/ada\n");
+}
