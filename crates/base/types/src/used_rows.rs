@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::kind::Kind;
-use crate::op::Xattrs;
 use crate::{InodeId, Position, TxnId, wire};
 
 /// The most that one [`UsedRows`] may take, by [`NameRow::bytes`]. It then fits in one answer.
@@ -102,7 +102,7 @@ pub fn permissions_digest(mode: u16, owner: &str, group: &str) -> Wrapping<u64> 
 }
 
 /// Adds to a [`permissions_digest`] the extended attributes, if the user may read any.
-pub fn attributes_digest(permissions: Wrapping<u64>, xattrs: &Xattrs) -> Wrapping<u64> {
+pub fn attributes_digest(permissions: Wrapping<u64>, xattrs: &BTreeMap<String, Bytes>) -> Wrapping<u64> {
     permissions + Wrapping(if xattrs.is_empty() { 0 } else { digest(xattrs) })
 }
 

@@ -45,7 +45,7 @@ pub(crate) struct JobContents {
 pub(crate) async fn check_run_lasts(files: &pactfs_client::Files, run_folder: Option<&FsPath>) -> Result<()> {
     match run_folder {
         Some(folder) if !files.exists(folder).await? => {
-            Err(pactfs_types::Error::denied("this run of a script has ended or was given up, and can do nothing more"))
+            Err(Error::denied("this run of a script has ended or was given up, and can do nothing more"))
         }
         _ => Ok(()),
     }
