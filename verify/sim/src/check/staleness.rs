@@ -77,8 +77,8 @@ impl Tree {
 enum Use {
     /// A task has come near it. The product may or may not know its value from that.
     Neared(Value),
-    /// The same, but the task has learnt something of it: a write there has failed, or `data` has hidden the job's own name.
-    Sought(Value),
+    /// A task has looked for this name, though no value need be known from that.
+    Sought,
     /// A task has written it, or through it.
     Passed(Value),
     Seen(Value),
@@ -145,9 +145,14 @@ pub fn judge(record: &ReaderRecord, order: &str) -> Result<Staleness, String> {
                 if !committed.insert(execution.task) || task.round + 1 != model.pins.len() {
                     return Err(format!("task {} has committed twice, or in another round", execution.task));
                 }
+                let begun = model.uses[task.round].len();
                 for (action, answer) in task.in_transaction.iter().zip(&execution.in_transaction) {
                     model.replay(true, action, answer, "job")?;
                 }
+                // A listing reads the transaction's snapshot, so it comes before all of that transaction's writes.
+                let uses = &mut model.uses[task.round];
+                let listed = uses[begun..].iter().filter(|it| matches!(it, (Row::Kind(..), Use::Seen(_))));
+                uses.splice(begun..begun, Vec::from_iter(listed.map(|(row, _)| (*row, Use::Sought))));
                 model.commit(&before);
             }
         }
@@ -188,7 +193,10 @@ impl Model {
             if let TreeAction::Put(_) = action {
                 self.pass_parents(&path[..path.len() - 1]);
             }
-            let found = self.walk(path, if *answer == TreeAnswer::Done { Use::Passed } else { Use::Sought });
+            if *answer != TreeAnswer::Done {
+                self.walk(path, |_| Use::Sought);
+            }
+            let found = self.walk(path, if *answer == TreeAnswer::Done { Use::Passed } else { Use::Neared });
             self.tree.rows_of(&found).into_iter().for_each(|row| self.touch(row, Use::Neared));
         }
         if *answer == TreeAnswer::Done {
@@ -353,7 +361,7 @@ impl Model {
         }
         if let Some((row, folder @ Value::Folder(_))) = hidden {
             let first = self.own[&row];
-            self.uses[first].insert(0, (row, Use::Sought(self.pins[first].get(row))));
+            self.uses[first].insert(0, (row, Use::Sought));
             // Showing it as missing might hide what others have put in it since.
             let is_disturbed = |row: &Row| (first..present).any(|round| self.disturbed.contains(&(*row, round)));
             may_withhold |= self.pins[present].rows_of(&folder).iter().any(is_disturbed);
@@ -457,15 +465,14 @@ impl Model {
         let (mut looked_at, mut placed, mut missed) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for uses in &self.uses {
             for (row, what) in uses {
-                let (value, is_certain) = match what {
-                    Use::WrittenByOthers => continue,
-                    Use::Neared(value) | Use::Sought(value) => (value, false),
-                    Use::Passed(value) | Use::Seen(value) | Use::Written(value) => (value, true),
-                };
-                if let (Use::Seen(_) | Use::Sought(_), Row::Name(folder, name) | Row::Kind(folder, name)) = (what, *row)
-                {
+                if let (Use::Seen(_) | Use::Sought, Row::Name(folder, name) | Row::Kind(folder, name)) = (what, *row) {
                     looked_at.insert(Row::Name(folder, name));
                 }
+                let (value, is_certain) = match what {
+                    Use::WrittenByOthers | Use::Sought => continue,
+                    Use::Neared(value) => (value, false),
+                    Use::Passed(value) | Use::Seen(value) | Use::Written(value) => (value, true),
+                };
                 if let Use::Written(value @ Value::Folder(folder)) = what {
                     if looked_at.contains(row) {
                         placed.extend(self.tree.rows_of(value));
