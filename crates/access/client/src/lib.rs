@@ -95,4 +95,4 @@ pub use join::{
 };
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
-pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, reported_trouble, run_fence};
+pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

@@ -50,6 +50,7 @@ fn main() -> ExitCode {
 }
 
 fn complain(error: anyhow::Error) -> u8 {
+    error.downcast_ref().into_iter().for_each(pactfs_client::report_last_error);
     let (status, complaint) = failure::describe(&error);
     output::note(complaint);
     status

@@ -1,8 +1,8 @@
 //! Advisory locks, which mounts take for `flock` and `fcntl`.
 //!
 //! A session has a list of locks on a file, which it replaces as a whole. Nobody waits here: a mount that is refused asks
-//! again. Locks end with their session. A mount commits a locked file's writes in that same session, so a holder that has
-//! lost its locks can commit nothing more.
+//! again. Locks end with their session, or its script's run. A mount commits a locked file's writes in that same session, so
+//! a holder that has lost its locks can commit nothing more.
 //!
 //! From format 2 each list is a row, so that a successor honours it. The table here changes with those in the sequencer.
 
@@ -89,7 +89,9 @@ impl FileLocks {
         }
         let held = own.map_or(&[][..], |own| &own.locks);
         let new = Vec::from_iter(locks.iter().filter(|lock| !held.contains(lock)));
-        let rivals = lists().filter(|(id, _)| **id != session.id && sessions.get(**id).is_some());
+        let rivals = lists().filter(|(id, list)| {
+            **id != session.id && !list.row.locks.is_empty() && binds(draft.view(), sessions, **id)
+        });
         let mut theirs = rivals.flat_map(|(_, list)| &list.row.locks);
         let in_the_way = theirs.find(|theirs| new.iter().any(|ours| ours.excludes(theirs))).cloned();
         if in_the_way.is_some() || is_test {
@@ -116,13 +118,19 @@ impl FileLocks {
 
     /// Counts a round of upkeep, and drops the lists that have been empty for `lease`. Gives those of sessions that have
     /// ended, which bind nobody any more.
-    pub fn age(&self, round: Duration, lease: Duration, sessions: &Sessions) -> Vec<(InodeId, SessionId)> {
+    pub fn age(
+        &self,
+        round: Duration,
+        lease: Duration,
+        view: ReadView,
+        sessions: &Sessions,
+    ) -> Vec<(InodeId, SessionId)> {
         let mut ended = Vec::new();
         self.0.lock().files.retain(|&file, lists| {
             lists.retain(|&session, list| {
                 if list.row.locks.is_empty() {
                     list.empty_for += round;
-                } else if ended.len() < SWEPT_MAX && sessions.get(session).is_none() {
+                } else if ended.len() < SWEPT_MAX && !binds(view, sessions, session) {
                     ended.push((file, session));
                 }
                 list.empty_for <= lease
@@ -137,6 +145,10 @@ impl FileLocks {
             draft.remove(file_locks_key().with((file, session)));
         }
     }
+}
+
+fn binds(view: ReadView, sessions: &Sessions, holder: SessionId) -> bool {
+    sessions.get(holder).is_some_and(|session| !session.has_outlived_run(view))
 }
 
 fn has_rows(draft: &Draft) -> bool {

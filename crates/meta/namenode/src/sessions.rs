@@ -12,10 +12,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
-use pactfs_namespace::Draft;
+use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Refusal};
 use pactfs_types::ticket::{Bearer, Signed};
-use pactfs_types::{Error, Identity, Position, Role, SessionId, TxnId, User};
+use pactfs_types::{Error, FsPath, Identity, Position, Role, SessionId, TxnId, User};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ use crate::admission::Permit;
 use crate::memory::{Budget, Charge, Share};
 use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
+use crate::rights::check_run_lasts;
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
@@ -65,6 +66,7 @@ pub(crate) struct Session {
     /// Its opener's.
     pub role: Role,
     pub host: Option<String>,
+    run_folder: Option<FsPath>,
     usage: Arc<UserUsage>,
     state: Mutex<SessionState>,
     /// Held during a renewal, since what one costs depends on the one before it.
@@ -170,6 +172,7 @@ impl Sessions {
             first: row.first,
             role: row.role,
             host: row.host,
+            run_folder: row.run_folder,
             usage,
             state,
             renewing,
@@ -388,6 +391,11 @@ impl Session {
         }
     }
 
+    /// Whether it is of a script's run that has ended. That can commit nothing more, though its worker may not know.
+    pub fn has_outlived_run(&self, view: ReadView) -> bool {
+        self.run_folder.as_ref().is_some_and(|folder| check_run_lasts(view, folder).is_err())
+    }
+
     pub fn release(&self, seq: u64) {
         self.forget_upload(seq);
         self.state.lock().txns.remove(&seq);
@@ -475,6 +483,7 @@ impl Session {
             user: (*self.user).clone(),
             marks: marks.clone(),
             host: self.host.clone(),
+            run_folder: self.run_folder.clone(),
         };
         txn_table::put_session(draft, self.id, &row);
     }

@@ -9,7 +9,7 @@ use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
 use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Role, SessionId, TxnId, User};
+use pactfs_types::{Error, FsPath, Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
 
 const TXNS_PER_ROW: u64 = u64::BITS as u64;
@@ -49,6 +49,9 @@ pub(crate) struct SessionRow {
     pub marks: Marks,
     #[serde(with = "Since::<2>")]
     pub host: Option<String>,
+    /// If a worker has opened it for one run of a batch script.
+    #[serde(with = "Since::<6>")]
+    pub run_folder: Option<FsPath>,
 }
 
 /// Which of a session's transactions may still commit, unless they have an outcome.
@@ -327,6 +330,7 @@ mod tests {
         let session = new_session_id(draft);
         let txn = |seq| TxnId { session, seq };
         let row = SessionRow {
+            run_folder: None,
             opener: Bearer::of(&ada),
             first: None,
             role: ada.role,

@@ -154,7 +154,7 @@ impl Autocommit {
     pub async fn query(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
         let count = steps.len();
         let request = Request::Query { as_user: self.login.delegation.clone(), at: self.at.clone(), steps };
-        match self.login.cluster.ask(&request).await? {
+        match self.login.cluster.ask(&request).await.map_err(|error| self.login.met(error))? {
             Response::Results(results) if results.len() == count => Ok(results),
             _ => Err(unexpected()),
         }

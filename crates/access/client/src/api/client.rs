@@ -51,7 +51,7 @@ impl Client {
 
     /// Fails if it was made in a batch script whose run has ended. Call it before a change that is no transaction.
     pub async fn check_run_lasts(&self) -> Result<()> {
-        if self.warrant().is_some() {
+        if self.login.fence().is_some() {
             self.transact(|txn| async move { txn.stat(&FsPath::root()).await }).await?;
         }
         Ok(())

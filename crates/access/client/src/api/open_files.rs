@@ -78,11 +78,6 @@ impl Client {
         self
     }
 
-    /// Only if it [follows them](Self::following_its_locks).
-    pub fn holds_locks(&self) -> bool {
-        self.login.claimed_session().is_some()
-    }
-
     /// As far as it has heard, and only if it [follows them](Self::following_its_locks).
     pub fn has_lost_locks(&self) -> bool {
         self.login.claimed_session().is_some_and(|session| session.has_ended())

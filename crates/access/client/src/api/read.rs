@@ -121,13 +121,15 @@ pub async fn read_unpinned(
                 }
                 (retries, tries) = (Retries::new(cluster), tries + 1);
             }
-            Err((miss, range)) if retries.has_run_out() => return Err(out_of_reach(range, &miss)),
+            Err((miss, range)) if retries.has_run_out() => {
+                return Err(autocommit.login.met(out_of_reach(range, &miss)));
+            }
             // A pin would not help, and under overload a session for every reader would only add to it.
             Err(_) => tries += 1,
         }
         retries.pause(backoff::pause(&cluster.host, tries * 2)).await;
         if tries > 1 {
-            cluster.datanodes.refresh(cluster.deadline()).await?;
+            cluster.datanodes.refresh(cluster.deadline()).await.map_err(|error| autocommit.login.met(error))?;
         }
     }
 }

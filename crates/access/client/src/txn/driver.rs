@@ -397,6 +397,7 @@ impl Driver {
 
     /// As [`Self::note_error`], but one that will never commit outlasts an outage: its snapshot could not be had again.
     pub fn met_reading(&self, error: Error) -> Error {
+        crate::txn::run_fence::report(self.warrant.as_ref(), &error);
         if error.kind == ErrorKind::Unavailable && self.is_reader() { error } else { self.note_error(error) }
     }
 

@@ -80,6 +80,12 @@ impl Login {
         if let Some(Delegation::Job(warrant)) = &self.delegation { Some(warrant) } else { self.fence() }
     }
 
+    /// For an error that its caller is about to be given.
+    pub fn met(&self, error: Error) -> Error {
+        super::run_fence::report(self.fence(), &error);
+        error
+    }
+
     pub fn fence(&self) -> Option<&Warrant> {
         self.slot.fence.get()
     }
@@ -120,7 +126,8 @@ impl Login {
             host: self.cluster.options.near.clone(),
             first: self.first(),
         };
-        let Response::Session { id, layout, lease_ms, may_stream } = self.cluster.ask_until(&request, deadline).await?
+        let Response::Session { id, layout, lease_ms, may_stream } =
+            self.cluster.ask_until(&request, deadline).await.map_err(|error| self.met(error))?
         else {
             return Err(unexpected());
         };

@@ -7,6 +7,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::sync::OnceLock;
 
 use pactfs_types::delegation::Warrant;
 use pactfs_types::{Error, ErrorKind, Format, Result};
@@ -22,6 +23,9 @@ const REPORTS_BYTES_MAX: u64 = 64 << 10;
 /// A script's libraries may be of another release than its worker.
 const ENCODING: Format = Format(4);
 
+/// Set once this process has made a fenced client.
+static INHERITED: OnceLock<Warrant> = OnceLock::new();
+
 /// The value of [`RUN_VARIABLE`] for a run in the cluster with this id.
 pub fn run_fence(cluster: &str, warrant: &Warrant) -> String {
     hex::encode(ENCODING.encode(&(cluster, warrant)))
@@ -34,7 +38,13 @@ pub(crate) fn inherited_by(config: &ClientConfig) -> Result<Option<Warrant>> {
     let (cluster, warrant): (String, Warrant) =
         decoded.ok_or_else(|| Error::invalid(format!("{RUN_VARIABLE} was not set by a worker; unset it")))?;
     let is_submitters = config.credentials.identity().is_ok_and(|own| own.name == warrant.submitter.name);
-    Ok((is_submitters && config.credentials.cluster_id() == cluster).then_some(warrant))
+    let warrant = (is_submitters && config.credentials.cluster_id() == cluster).then_some(warrant);
+    Ok(warrant.inspect(|warrant| _ = INHERITED.set(warrant.clone())))
+}
+
+/// For the error with which a command exits, whichever node it came from.
+pub fn report_last_error(error: &Error) {
+    report(INHERITED.get(), error);
 }
 
 /// For an error of a client that has `warrant`. It reports only what is not the caller's own doing.

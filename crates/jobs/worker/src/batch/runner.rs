@@ -5,11 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_client::Client;
-use pactfs_host::Host;
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::scripts::{ScriptEnding, ScriptRun, ScriptVerdict};
-use pactfs_types::ErrorKind;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -23,7 +21,6 @@ use crate::work_directory::JobFolder;
 
 /// A user's folder is kept for this long after their last script has started, since taking up an account is costly.
 const FOLDER_KEPT: Duration = Duration::from_secs(10);
-const WARRANT_LOOK_GAP: Duration = Duration::from_secs(1);
 
 type UserFolder = Arc<OnceCell<Arc<JobFolder>>>;
 
@@ -87,7 +84,6 @@ impl ScriptRunner {
                     biased;
                     never = occupying => never,
                     ran = running => ran,
-                    error = given_up_with_locks(&context.host, &client) => Err(error),
                 };
                 if let Err(error) = ran {
                     ending.verdict = verdict_on(error, ending.verdict);
@@ -101,19 +97,6 @@ impl ScriptRunner {
     pub fn tidy(&mut self) {
         let now = self.context.host.now();
         self.folders.retain(|_, (folder, wanted)| Arc::strong_count(folder) > 1 || now - *wanted < FOLDER_KEPT);
-    }
-}
-
-/// We may be cut off from the scheduler, and the script's next run would wait for the locks of this one.
-async fn given_up_with_locks(host: &Host, client: &Client) -> AttemptError {
-    loop {
-        host.sleep(WARRANT_LOOK_GAP).await;
-        if client.holds_locks()
-            && let Err(error) = client.check_run_lasts().await
-            && error.kind == ErrorKind::Denied
-        {
-            return AttemptError::CutShort(format!("was cut short: {error}"));
-        }
     }
 }
 

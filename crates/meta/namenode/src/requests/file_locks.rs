@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_namespace::Draft;
+use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::open_files::{Handle, LOCKS_MAX, Lock, SetLocks};
 use pactfs_types::{Error, Identity, InodeId, SessionId};
@@ -51,7 +51,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn sweep_locks(self: &Arc<Self>, round: Duration) {
-        let ended = self.file_locks.age(round, self.config.lease, &self.sessions);
+        let ended = self.file_locks.age(round, self.config.lease, ReadView::newest(&self.store), &self.sessions);
         if !ended.is_empty() {
             let sweeping = self.change(move |this, draft| {
                 ended.into_iter().for_each(|(file, session)| this.file_locks.remove(draft, file, session));

@@ -60,7 +60,19 @@ impl Coordinator {
             return Err(Refusal::Busy(format!("{} has too many clients connected", user.name)));
         }
         self.check_ledger_room(&user, 1)?;
-        let row = SessionRow { opener: Bearer::of(peer), first, role: peer.role, user, marks: Marks::default(), host };
+        let run_folder = match (peer.role, as_user) {
+            (Role::Worker, Some(Delegation::Job(warrant))) => warrant.run_folder(),
+            _ => None,
+        };
+        let row = SessionRow {
+            opener: Bearer::of(peer),
+            first,
+            role: peer.role,
+            user,
+            marks: Marks::default(),
+            host,
+            run_folder,
+        };
         let id = txn_table::new_session_id(draft);
         txn_table::put_session(draft, id, &row);
         self.charge_ledger(&self.sessions.add(id, row, None), 1);

@@ -77,14 +77,28 @@ fn so_does_a_submission_that_is_on_its_way() {
 }
 
 #[test]
-fn a_run_that_was_given_up_frees_its_locks_though_no_scheduler_tells_its_worker() {
-    let Some(rig) = can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 2))) else { return };
+fn a_script_that_is_run_again_does_not_meet_the_lock_of_its_last_run() {
+    let Some(rig) = rig(1) else { return };
     rig.arm("locked");
-    submit(&rig, "--no-requeue", "exec 9> lock; flock 9; failpoint locked");
+    let id = submit(&rig, "", "set -e; exec 9> lock; flock -n 9; test \"$SLURM_RESTART_COUNT\" || failpoint locked");
     rig.reach("locked");
-    // That is how a scheduler gives it up.
-    rig.sh("cd=/.pactfs/jobs/scripts/running; pactfs rm -r $cd/$(pactfs ls $cd)");
-    check_ends(&rig, &submit(&rig, "", "flock lock true"), &["JobState=COMPLETED"]);
+    rig.kill("worker1").unwrap();
+    rig.restart("worker1");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn a_script_has_not_completed_if_a_command_with_its_key_found_nobody() {
+    let Some(rig) = can_mount_as_root().then(|| with_ada(Rig::without_accounts(1, 4))) else { return };
+    let dead_end = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (here, addr) = (rig.scratch().display().to_string(), dead_end.local_addr().unwrap());
+    rig.sh(&format!(r"{AS_ADA}; mkdir tree; sed -E 's/127(\.[0-9]+){{3}}:[0-9]+/{addr}/g' $PACTFS_CLUSTER > cut.toml"));
+    let submitting = format!("job submit {}", rig.spec("job", "/in", "map.command = 'cat'"));
+    let asking = r#"batch <<< '{"op":"stat","path":"/"}'"#;
+    let ids = ["import tree /ada/tree", "snapshot list", &submitting, asking].map(|command| {
+        submit(&rig, "--no-requeue", &format!("cd {here}; pactfs --cluster cut.toml --timeout 1s {command}; true"))
+    });
+    ids.iter().for_each(|id| check_ends(&rig, id, &["JobState=NODE_FAIL", "cut short"]));
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn a_step_that_has_left_the_group_of_srun_still_gets_its_signals() {
     check_ends(&rig, &submit(&rig, "", commands), &["ExitCode=143:0"]);
 }
 
-/// Slurm 22.05 prints the same.
+/// Slurm 22.05.8 gives these steps the same variables.
 #[test]
 fn a_step_inherits_the_export_of_its_script() {
     let Some(rig) = rig(1) else { return };
