@@ -39,6 +39,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-script-hangs-on-a-steps-daemon](atomic-script-hangs-on-a-steps-daemon.md) | An atomic script hung on a step's daemon |
 | [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
 | [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exported its folder ran again and again |
+| [attributes-changed-during-a-job-are-missed](attributes-changed-during-a-job-are-missed.md) | A mode that changed while a job ran could leave it up to date |
 | [backup-has-neither-input-nor-output-of-a-job](backup-has-neither-input-nor-output-of-a-job.md) | A point had neither the input nor the output of a job |
 | [bad-sector-leaks-its-whole-segment](bad-sector-leaks-its-whole-segment.md) | One bad sector in a segment's table leaked the whole segment |
 | [bare-snapshot-in-transaction](bare-snapshot-in-transaction.md) | The Rust library could make a snapshot inside a transaction |
@@ -73,7 +74,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cat-in-run-splices-two-files](cat-in-run-splices-two-files.md) | Under `run`, `cat` went on in whatever file took its name |
 | [chain-of-duplicates-never-ends](chain-of-duplicates-never-ends.md) | On full datanodes a job could go on for ever |
 | [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
-| [chains-own-chmod-makes-it-stale-at-once](chains-own-chmod-makes-it-stale-at-once.md) | A chain's own `chmod` makes it stale at once (open) |
+| [chains-own-chmod-makes-it-stale-at-once](chains-own-chmod-makes-it-stale-at-once.md) | A chain's own `chmod` made it stale at once |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
 | [checked-filecache-keeps-old-bytes](checked-filecache-keeps-old-bytes.md) | A checked `filecache` kept old bytes under a new key |
 | [checked-link-count-is-not-validated](checked-link-count-is-not-validated.md) | Two transactions that each counted two links removed both |
@@ -260,8 +261,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
 | [get-names-a-copy-that-is-not-on-disk](get-names-a-copy-that-is-not-on-disk.md) | `get` gave its copy its name before that was on the disk |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
+| [given-up-atomic-script-writes-with-its-key](given-up-atomic-script-writes-with-its-key.md) | An atomic script that had been given up went on writing with its submitter's key |
 | [given-up-run-imports-over-its-successor](given-up-run-imports-over-its-successor.md) | A run that was given up imported over its successor |
+| [given-up-run-keeps-its-locks](given-up-run-keeps-its-locks.md) | A run that had been given up kept its locks |
 | [given-up-run-still-submits-and-cancels](given-up-run-still-submits-and-cancels.md) | A run that was given up still submitted and cancelled scripts |
+| [given-up-run-submits-once-the-network-heals](given-up-run-submits-once-the-network-heals.md) | A run that had been given up submitted a job when the network healed |
 | [glob-bars-resume-with-added-sample](glob-bars-resume-with-added-sample.md) | A missing sample cannot be added before `resume` if finished tasks globbed its folder |
 | [glob-picks-wrong-files](glob-picks-wrong-files.md) | `[^U]*` picked exactly the files that it should have left out |
 | [glob-with-final-slash-takes-files](glob-with-final-slash-takes-files.md) | A glob with a final slash also matched files |
@@ -298,6 +302,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
+| [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stays up to date after a new hard link, or a new mode of what it read in a snapshot (open) |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
@@ -636,6 +641,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
+| [script-completes-though-its-command-met-an-outage](script-completes-though-its-command-met-an-outage.md) | A script completed though its command had found no namenode |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
@@ -720,6 +726,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sqlite-overwrites-a-transactions-row](sqlite-overwrites-a-transactions-row.md) | SQLite overwrote a row that a transaction had committed |
 | [sqlite-wal-confirms-a-refused-commit](sqlite-wal-confirms-a-refused-commit.md) | SQLite in WAL mode confirmed a commit that a quota had refused |
 | [sqlite-wal-on-two-mounts-loses-committed-rows](sqlite-wal-on-two-mounts-loses-committed-rows.md) | SQLite in WAL mode lost rows on two mounts |
+| [srun-export-differs-from-slurms](srun-export-differs-from-slurms.md) | `srun` gave a step other variables than Slurm does |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
 | [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
@@ -820,7 +827,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wide-flood-hides-its-users-own-read](wide-flood-hides-its-users-own-read.md) | A user can push the line of his own read out of the audit log (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
-| [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key can store blocks in a former submitter's name (open) |
+| [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | A worker's key can keep a former submitter's transactions open (open) |
+| [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key could store blocks in a former submitter's name |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |
 | [wrappers-failed-transaction-swallows-later-writes](wrappers-failed-transaction-swallows-later-writes.md) | A failed `@contextmanager` around `start_transaction` swallowed later writes |

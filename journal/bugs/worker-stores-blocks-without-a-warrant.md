@@ -1,12 +1,13 @@
-# A worker's key can store blocks in a former submitter's name (open)
+# A worker's key could store blocks in a former submitter's name
 
-**Showed.** Only by reading. A worker that once ran a user's job could go on storing blocks, and holding snapshots, in that user's name. It could not commit them, but they would count toward the user's quota.
+**Showed.** With a worker's key and a session that it had kept open, a test was given write tickets after the user's job had been cancelled. Such blocks count toward that user's quota.
 
-**Cause.** `Request::Allocate` needs only a session, and renewing a session needs no warrant.
+**Cause.** `Request::Allocate` needed only a session.
 
-**Fix.** None has been tried.
+**Fix.** It carries the warrant. A worker must show a good one once format 6 is in force; until then one of release 0.5.0 may show none. [What it had begun before](worker-holds-blocks-after-its-warrant.md) it can still hold.
 
-**Test.** None, since the unchanged programs did not show it. After a user's job had been published, a `put` of 4 MiB was tried in two ways. Through the task's socket it was told that the transaction had ended.
-With the worker's file as `--cluster` it was told "worker worker1 may not do this". Neither stored a byte. That does not refute the reading, which needs a client that keeps the worker's session open. None was written.
+**Test.** The first test in `hostile/warrants.rs`.
+
+**Cost.** One hash and one lookup for each of a worker's requests for tickets.
 
 **Found by.** [A review](../reviews/following-the-code.md), by reading.
