@@ -424,8 +424,8 @@ fn a_mode_that_changes_after_a_task_saw_it_counts_whatever_the_job_did_to_that_f
             let name = format!("{name}-{is_changed}");
             rig.put(&format!("/{name}/f"), "old");
             let stages = format!(
-                "env.D = '/{name}'\nduplicates = false\nsetup.command = 'failpoint begun'\n\
-                map.command = '{doing}'\nreduce.command = 'failpoint mapped; cat'"
+                "env.D = '/{name}'\nduplicates = false\nsetup.command = '{FAILPOINT}; failpoint begun'\n\
+                map.command = '{doing}'\nreduce.command = '{FAILPOINT}; failpoint mapped; cat'"
             );
             let spec = rig.spec(&name, "/in", &stages);
             ["begun", "mapped"].into_iter().for_each(|failpoint| rig.arm(failpoint));
