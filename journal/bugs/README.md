@@ -261,6 +261,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [get-appends-to-open-file](get-appends-to-open-file.md) | `get` to an open descriptor added the file to what that held before |
 | [get-names-a-copy-that-is-not-on-disk](get-names-a-copy-that-is-not-on-disk.md) | `get` gave its copy its name before that was on the disk |
 | [get-to-descriptor-is-written-over](get-to-descriptor-is-written-over.md) | What `get` wrote to `/dev/stdout` was written over by the next command |
+| [given-up-atomic-script-keeps-its-space](given-up-atomic-script-keeps-its-space.md) | A run or a task that had been given up kept its space |
 | [given-up-atomic-script-writes-with-its-key](given-up-atomic-script-writes-with-its-key.md) | An atomic script that had been given up went on writing with its submitter's key |
 | [given-up-run-imports-over-its-successor](given-up-run-imports-over-its-successor.md) | A run that was given up imported over its successor |
 | [given-up-run-keeps-its-locks](given-up-run-keeps-its-locks.md) | A run that had been given up kept its locks |
@@ -586,6 +587,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restored-parent-folder-loses-its-quota](restored-parent-folder-loses-its-quota.md) | A folder above a restored tree came back without its quota |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
+| [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming missed a new name in a folder that the job had made again |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
 | [resumed-copy-mixes-two-snapshots-attributes](resumed-copy-mixes-two-snapshots-attributes.md) | A resumed `cp --at -r` kept another snapshot's extended attributes |
@@ -827,7 +829,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wide-flood-hides-its-users-own-read](wide-flood-hides-its-users-own-read.md) | A user can push the line of his own read out of the audit log (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
-| [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | A worker's key can keep a former submitter's transactions open (open) |
+| [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | After a failover, a worker can keep an ended job's transactions open (open) |
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key could store blocks in a former submitter's name |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |

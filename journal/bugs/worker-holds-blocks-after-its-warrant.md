@@ -1,11 +1,11 @@
-# A worker's key can keep a former submitter's transactions open (open)
+# After a failover, a worker can keep an ended job's transactions open (open)
 
-**Showed.** Only by reading. The blocks and snapshots of transactions that it began while a job ran stay held after that job has ended.
+**Showed.** Only by reading. The blocks and snapshots of a task's transaction stay held after its job has ended, if its worker is not told of that or does not obey.
 
-**Cause.** Renewing a session needs no warrant, though [storing more](worker-stores-blocks-without-a-warrant.md) does.
+**Cause.** A coordinator [ends such a transaction](given-up-atomic-script-keeps-its-space.md) only if it has been shown the warrant itself, and a renewal shows none.
 
-**Why it is open.** No fix has been tried. The coordinator would have to know each transaction's warrant, after a failover too.
+**Why it is open.** No fix has been tried. Each renewal would have to carry its transactions' warrants.
 
-**Test.** None. The unchanged worker ends its transactions.
+**Test.** None.
 
 **Found by.** [A review](../reviews/following-the-code.md), by reading.

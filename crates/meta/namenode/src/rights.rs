@@ -109,7 +109,7 @@ fn registered_rights(view: ReadView, name: &str) -> Result<Option<User>, Error> 
     }
 }
 
-fn submitter_of(view: ReadView, warrant: &Warrant) -> Result<User, Error> {
+pub(crate) fn submitter_of(view: ReadView, warrant: &Warrant) -> Result<User, Error> {
     if let Some(folder) = warrant.run_folder().filter(|_| warrant.matches_pin()) {
         return check_run_lasts(view, &folder).and_then(|()| own_rights(view, &warrant.submitter));
     }

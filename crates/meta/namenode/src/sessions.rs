@@ -14,6 +14,7 @@ use std::time::Duration;
 use pactfs_host::{Host, Instant};
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Refusal};
+use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Bearer, Signed};
 use pactfs_types::{Error, FsPath, Identity, Position, Role, SessionId, TxnId, User};
 use parking_lot::{Mutex, RwLock};
@@ -26,7 +27,7 @@ use crate::admission::Permit;
 use crate::memory::{Budget, Charge, Share};
 use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
-use crate::rights::check_run_lasts;
+use crate::rights::{check_run_lasts, submitter_of};
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
@@ -90,6 +91,8 @@ struct SessionState {
     /// Those that have asked for tickets, with when they first did, and those that an earlier reign left open. A plain write is
     /// in `txns` only once it commits.
     uploads: FxHashMap<u64, Option<Instant>>,
+    /// Those that a worker has shown this reign, for its transactions in `txns` or `uploads`.
+    warrants: FxHashMap<u64, Warrant>,
 }
 
 impl SessionState {
@@ -163,6 +166,7 @@ impl Sessions {
             inheritance,
             inherited_below: 0,
             txns: FxHashMap::default(),
+            warrants: FxHashMap::default(),
         };
         let (user, state, renewing) = (Arc::new(row.user), Mutex::new(state), Default::default());
         let session = Arc::new(Session {
@@ -399,6 +403,21 @@ impl Session {
     pub fn release(&self, seq: u64) {
         self.forget_upload(seq);
         self.state.lock().txns.remove(&seq);
+        self.state.lock().warrants.remove(&seq);
+    }
+
+    pub fn note_warrant(&self, seq: u64, warrant: Option<&Warrant>) {
+        let Some(warrant) = warrant.filter(|_| self.role == Role::Worker) else { return };
+        let mut state = self.state.lock();
+        if state.txns.contains_key(&seq) || state.uploads.contains_key(&seq) {
+            state.warrants.entry(seq).or_insert_with(|| warrant.clone());
+        }
+    }
+
+    /// Whether the job or the run for which this transaction works is known to have ended.
+    pub fn has_outlived_warrant(&self, view: ReadView, seq: u64) -> bool {
+        let warrant = self.state.lock().warrants.get(&seq).cloned();
+        warrant.map_or_else(|| self.has_outlived_run(view), |warrant| submitter_of(view, &warrant).is_err())
     }
 
     pub fn note_upload(&self, seq: u64, now: Instant) {
@@ -448,6 +467,7 @@ impl Session {
         }
         state.txns.retain(|&seq, _| marks.allow(seq));
         state.uploads.retain(|&seq, _| marks.allow(seq));
+        state.warrants.retain(|&seq, _| marks.allow(seq));
         state.marks = marks;
         // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
         if state.inheritance.take_if(|_| complete).is_some() {

@@ -90,6 +90,7 @@ impl Coordinator {
             Ok(found) => found,
             Err(error) => return self.refuse(request.txn, error).await,
         };
+        session.note_warrant(request.txn.seq, request.warrant.as_deref());
         let mut executed = self.run_request(peer, open, request, unseen, Some(permit)).await?;
         if let Executed::Open { results, .. }
         | Executed::NeedCopies { results, .. }

@@ -103,7 +103,11 @@ impl Coordinator {
                 Held::Nothing | Held::Snapshot(_) => {}
             }
         }
-        let open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
+        let mut open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
+        if session.role == Role::Worker {
+            // It may be cut off from the scheduler. Its next renewal is told that these were aborted.
+            open.retain(|&seq| !session.has_outlived_warrant(ReadView::newest(&self.store), seq));
+        }
         let account = registry::account(ReadView::newest(&self.store), &session.user.name);
         let is_outdated =
             account.is_some_and(|account| !session.user.superuser && account.groups != session.user.groups);

@@ -81,7 +81,9 @@ impl Coordinator {
                 self.check_may_store(peer, txn, warrant.as_deref()).await?;
                 self.check_overdraft(peer, txn, stored_bytes)?;
                 let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
-                self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await
+                let tickets = self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await?;
+                self.sessions.get(txn.session).inspect(|session| session.note_warrant(txn.seq, warrant.as_deref()));
+                Ok(tickets)
             }
             Request::Abort { txn } => {
                 let may_abort = |session: &Session| {

@@ -5,6 +5,7 @@ use pactfs_job_api::job::{JobId, Term};
 use pactfs_job_api::protocol::{self as jobs, Enrol, EnrolId, Order, Scheduling};
 use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::SideRead;
+use pactfs_types::coordinator::{Held, Outcome, Renewal};
 use pactfs_types::delegation::{Delegation, JobSecret, Warrant};
 use pactfs_types::op::Answer;
 
@@ -126,6 +127,10 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     target.cluster.sh("pactfs --cluster ada.toml job cancel job");
     assert_denied(allocate(Some(&warrant)).await);
     assert_denied(allocate(None).await);
+    let open = vec![(2, Held::Nothing), (3, Held::Nothing)];
+    thief.ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 4, open })).await.unwrap();
+    let outcome = thief.ask(Request::Outcome { txn: TxnId { session, seq: 3 } }).await;
+    assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Aborted))), "{outcome:?}");
     assert!(matches!(side_read().await, Ok(Response::Located(None))));
     assert_denied(query(&warrant, "/ada").await);
     assert_denied(execute(1, Start::Granted(grant), 1, Some(&warrant)).await);
