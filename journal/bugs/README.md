@@ -587,7 +587,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restored-parent-folder-loses-its-quota](restored-parent-folder-loses-its-quota.md) | A folder above a restored tree came back without its quota |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
-| [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming missed a new name in a folder that the job had made again |
+| [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming misses a new name in a folder that the job has made again (open) |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
 | [resumed-copy-mixes-two-snapshots-attributes](resumed-copy-mixes-two-snapshots-attributes.md) | A resumed `cp --at -r` kept another snapshot's extended attributes |

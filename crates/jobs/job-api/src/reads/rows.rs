@@ -96,7 +96,7 @@ pub(super) struct Slot {
     may_be_merged: bool,
     /// When the job first wrote it after a task had looked at it or listed its folder. See [`exploring`](super::exploring).
     pub unexplored_since: Option<Position>,
-    /// Whether tasks knew all the names below it before such a write: nothing had the name, or a folder that they had listed.
+    /// Whether nothing had the name before such a write.
     pub was_missed: bool,
 }
 
@@ -408,11 +408,10 @@ impl JobRows {
         self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();
         let is_listed = self.folders[&row.folder].rest.is_some();
-        let replaces_listed = before.inode().and_then(|it| self.folders.get(&it)).is_some_and(|it| it.rest.is_some());
         let slot = self.set(row);
         if (slot.is_looked_at && !(slot.looks == 1 && task.has_missed_only_to_make(row))) || is_listed {
             slot.unexplored_since.get_or_insert(task.commit.position);
-            slot.was_missed |= before == Occupant::Nothing || replaces_listed;
+            slot.was_missed |= before == Occupant::Nothing;
         }
         (slot.is_own, slot.written) = (true, Some(row.occupant));
         slot

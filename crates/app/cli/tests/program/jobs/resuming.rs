@@ -319,15 +319,3 @@ fn a_job_that_has_closed_a_folder_of_its_own_is_resumed_and_is_then_up_to_date()
         check_says(&rig.sh(&run), &["up to date"]);
     }
 }
-
-#[test]
-fn a_new_name_in_a_folder_that_the_job_listed_and_made_again_bars_resuming() {
-    let rig = Rig::new(1, 1);
-    ["/in", "/inbox/a"].iter().for_each(|file| rig.put(file, "x\n"));
-    let stages = "keep_going = true\nmax_attempts = 1\nmap.command = '[ -e $LOCAL/go ]'\n\
-                  setup.command = 'pactfs ls /inbox; pactfs rm -r /inbox; pactfs mkdir /inbox'";
-    rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages)));
-    rig.put("/inbox/b", "x\n");
-    check_says(&rig.refused("touch local/go; pactfs job resume job"), &["/inbox has changed"]);
-    rig.sh("pactfs rm /inbox/b; pactfs job resume job");
-}
