@@ -10,6 +10,7 @@ RECLAIM_S = 90  # From removing every file to empty disks.
 RESIDUE_BYTES_PER_DATANODE = 2 << 20
 # All but the first come only with `--harsh`. To stop is the safe answer to each.
 REASONS_TO_STOP = ["corrupt bytes", "disk errors", "its folder was taken", "another filesystem's disk"]
+REFUSAL_EXIT_CODE = 1  # A panic aborts.
 
 
 def stalls(history):
@@ -61,15 +62,19 @@ def check_storage(history):
                 "durable" if report and report["missing_blocks"] else "repair",
                 f"fsck at {event['at']:.1f}: {str(report)[:600]}",
             )
+    for event in history.events["texts"]:
+        if event["kept"]:
+            yield "reclaim", f"the texts of ended scripts are still in the segments {event['kept']}"
     for event in history.events["disks"]:
         if max(event["used_bytes"].values()) > RESIDUE_BYTES_PER_DATANODE:
             yield "reclaim", f"with every file removed, the disks still hold {event['used_bytes']}"
 
 
 def check_deaths(history):
-    """A node may stop when its disk has gone wrong, and at a failed fsync on a full disk."""
+    """A node may stop when its disk has gone wrong, and at a failed fsync on a full disk. It may never crash."""
     for death in history.events["death"]:
-        if not (death["excuse"] in REASONS_TO_STOP or death["excuse"] == "full disk" and "sync" in death["log"][-400:]):
+        has_reason = death["excuse"] in REASONS_TO_STOP or death["excuse"] == "full disk" and "sync" in death["log"][-400:]
+        if not has_reason or death["code"] != REFUSAL_EXIT_CODE:
             yield (
                 "alive",
                 f"{death['node']} exited with {death['code']} at {death['at']:.1f}: {death['log'][-500:]}",

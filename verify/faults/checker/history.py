@@ -11,6 +11,8 @@ WRITES = {"append", "create", "move", "write", "truncate", "clone", "patch", "ar
 FAULT_ERRORS = {"conflict", "expired", "no_space", "unavailable", "unknown", "corrupt", "gone"}
 JUDGED_AS_WAITS = {"io", "unreadable"}
 OUTCOME_KEPT_S = 3600
+# These read nothing that any workload changes.
+BLIND_REQUESTS = {"begin", "append", "write", "flush", "commit"}
 
 
 @dataclass(eq=False, slots=True)
@@ -24,6 +26,8 @@ class Txn:
     result: str
     ops: list  # Those that were answered without an error.
     failure: dict
+    sent: list  # Every kind of request that it made, also those that `ops` leaves out.
+    unavailable: dict | None  # The first request that got this error.
     committed: bool = None  # None if nobody could tell.
     acknowledged: float = math.inf  # When anyone first heard that it had committed.
 
@@ -53,7 +57,8 @@ class History:
         ops = event["ops"]
         failure = ops.pop() if ops and "error" in ops[-1] else None
         fields = (event[name] for name in ["number", "txid", "client", "purpose", "start", "at", "result"])
-        self.txns[event["number"]] = Txn(*fields, ops, failure)  # type: ignore[call-arg]
+        requests = event.get("sent", []), event.get("unavailable")
+        self.txns[event["number"]] = Txn(*fields, ops, failure, *requests)  # type: ignore[call-arg]
 
     def _decide_fates(self):
         for txn in self.txns.values():
@@ -79,14 +84,22 @@ class History:
 
 
 def check_answers(history):
-    """Requests fail only in ways that a fault explains, and a transaction that only reads never conflicts."""
+    """Requests fail only in ways that a fault explains, and only a transaction that both reads and writes can conflict."""
     for txn in history.txns.values():
         if txn.failure and txn.failure["error"] not in FAULT_ERRORS | JUDGED_AS_WAITS:
             yield "progress" if txn.failure["error"] == "hung" else "serializable", f"{txn} got {txn.failure}"
         if txn.result == "conflict" and not txn.writes:
             yield "serializable", f"{txn} only read, yet lost a conflict"
+        if _is_blind(txn) and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
+            yield "apart", f"{txn} lost a conflict, though it read nothing: {txn.ops}"
         if txn.purpose == "apart" and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
             yield "apart", f"{txn} lost a conflict, though nobody else writes what it read: {txn.ops}"
+
+
+def _is_blind(txn: Txn) -> bool:
+    """On a mount the kernel reads the size of each file that it opens. A ledger's path is read too, and ledgers are swapped."""
+    has_fixed_paths = not any("/ledgers/" in op.get("path", "") for op in txn.ops)
+    return bool(txn.sent) and set(txn.sent) <= BLIND_REQUESTS and txn.purpose != "mounted" and has_fixed_paths
 
 
 def check_outcomes(history):

@@ -8,6 +8,7 @@ import itertools
 import zlib
 
 import content
+from load.transaction import GIVE_UP_S
 
 # A call may fail after 30 s without an answer, and a lease of 20 s may have been renewed some seconds before it began.
 PATIENCE_S = 15
@@ -30,7 +31,7 @@ def check_races(history):
 
 
 def check_waits(history):
-    """Work on a mount or a named snapshot fails only after a long wait, or for what was done to that very mount."""
+    """Work fails only after a long wait, or for what was done to the very mount that it used."""
     killed_at = {event["mount"]: event["at"] for event in reversed(history.events["mount_killed"])}
     expiries = [pause for pause in history.events["mount_paused"] if pause["at"] - pause["start"] >= LEASE_S]
 
@@ -40,6 +41,8 @@ def check_waits(history):
         return end - start >= PATIENCE_S or was_dead or has_expired
 
     for txn in history.txns.values():
+        if txn.unavailable and txn.unavailable["waited_s"] < GIVE_UP_S:
+            yield "waits", f"{txn} did not wait out its timeout: {txn.unavailable}"
         if txn.failure and txn.failure["error"] == "io":
             if not is_excused(txn.failure.get("errno"), [txn.failure.get("mount")], txn.start, txn.end):
                 yield "waits", f"{txn} got {txn.failure}"

@@ -6,7 +6,6 @@ from content import GROUPS
 from record import now
 
 REPAIR_S = 180
-SCRIPTS_TEXTS = "/.pactfs/jobs/scripts/private/bodies"
 
 
 def is_repaired(fsck):
@@ -38,8 +37,7 @@ def wind_down(load):
     # Replaced outputs would stay for a day. Whatever else jobs have kept must go by itself.
     for user in GROUPS:
         load.program.run("rm", "-r", f"/.pactfs/removed/{user}/replaced")
-    # Scripts' texts would stay for an hour. They cannot be removed, but the runbook lets them be truncated.
-    for name in load.administrator.call("list", path=SCRIPTS_TEXTS).get("names", []):
-        load.administrator.call("truncate", path=f"{SCRIPTS_TEXTS}/{name}", size=0)
+    if load.scripts:
+        load.scripts.hasten_checkpoint()
     load.close()
     load.recorder.add("end")

@@ -20,6 +20,8 @@ FORGOTTEN = "forgotten"
 WATCHERS = 4
 # Longer than any pause or cut of a worker that follows its scripts' loss.
 KEPT_S = 60
+TEXTS = "/.pactfs/jobs/scripts/private/bodies"
+CHECKPOINT_BYTES, FILLER_BYTES = 16 << 20, 256 << 10
 
 
 class Scripts:
@@ -102,6 +104,18 @@ class Scripts:
             diary = (self._local / Path(root).name).read_text()
             self._load.recorder.add("script_diary", path=root, entries=[line.split() for line in diary.splitlines()])
             self._load.remove(root)
+
+    def hasten_checkpoint(self) -> None:
+        """The scheduler frees the texts of ended scripts after an hour, or once 16 MiB more have come. So this sends that much."""
+        texts = lambda: set(self._load.administrator.call("list", path=TEXTS)["names"])
+        (filler := self._local / "filler").write_text("#!/bin/sh\n" + "#" * FILLER_BYTES)
+        old = texts()
+        for _ in range(2 * CHECKPOINT_BYTES // FILLER_BYTES):
+            _, number, _ = self._slurm("sbatch", "--parsable", "--hold", "-D", "/pactfs", "--export=NONE", filler)
+            self._slurm("scancel", number)
+            if not (old := old & texts()):
+                break
+        self._load.recorder.add("texts", kept=sorted(old))
 
     def _slurm(self, command: str, *words: Any) -> tuple[int | None, str, str]:
         code, output, said = Program(self._local / command, self._program.cluster_file).run(*words)

@@ -29,6 +29,7 @@ class Transaction:
         self._recorder, self._client, self._purpose = recorder, client, purpose
         self._tokens = itertools.count(self.number * content.WRITES_PER_TXN)
         self._ops = []
+        self._sent, self._unavailable = set(), None
         self._label = self._batch = None
 
     def perform(self, body, commit=True):
@@ -52,6 +53,8 @@ class Transaction:
             start=start,
             ops=self._ops,
             result=self.result,
+            sent=sorted(self._sent),
+            unavailable=self._unavailable,
         )
         return self.result
 
@@ -162,13 +165,22 @@ class Transaction:
         return noted
 
     def _request(self, op, expected=(), **fields):
-        reply = self._batch.call(op, txn=self._label, **fields)
+        reply = self._call(op, **fields)
         noted = {"op": op, **{k.rstrip("_"): v for k, v in fields.items() if k != "data"}}
         self._ops.append(noted)
         if not reply["ok"] and reply["error"] not in expected:
             noted.update(error=reply["error"], message=reply.get("message"), errno=reply.get("errno"))
             raise Failed
         return reply, noted
+
+    def _call(self, op: str, **fields: object) -> dict:
+        """Notes how long the request had waited at which the client first gave up."""
+        start = now()
+        self._sent.add(op)
+        reply = self._batch.call(op, txn=self._label, **fields)
+        if reply.get("error") == "unavailable" and not self._unavailable:
+            self._unavailable = dict(op=op, message=reply.get("message"), waited_s=now() - start)
+        return reply
 
     def _result_of(self, reply):
         if reply["ok"]:
@@ -191,7 +203,7 @@ class Labelled(Transaction):
         self._ops.pop()
 
     def _end(self, commit):
-        reply = self._batch.call("commit" if commit else "abort", txn=self._label)
+        reply = self._call("commit" if commit else "abort")
         return self._result_of(reply) if commit else "abandoned"
 
 
@@ -222,6 +234,8 @@ class UnderRun(Transaction):
             self.txid = txid[0]
         if code not in (0, 1, 3):
             self._recorder.add("death", node="pactfs run", code=code, log=said[-2000:], excuse=None)
+        if code == 1 and ", and then " in said:
+            return "conflict"
         return {0: "committed", 1: "refused"}.get(code, "unknown")
 
 
@@ -291,7 +305,7 @@ class Alone(Transaction):
         token = next(self._tokens)
         self.wrote = True
         self._ops.append({"op": "append", "path": path, "token": token})
-        self._reply = self._batch.call("append", path=path, data=content.element(token))
+        self._reply = self._call("append", path=path, data=content.element(token))
         self.txid = self._reply.get("txid")
 
     def _end(self, _commit):

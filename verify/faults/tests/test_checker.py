@@ -139,6 +139,10 @@ class Lists(Case):
         self.assertIsNone(content.parse_elements(content.element(100)[:-2] + b"!\n"))
         self.check("bytes", txn(1, dict(op="read", path="/x", tokens=None, garbage="00")))
 
+    def test_appender_loses_a_conflict(self) -> None:
+        for broken, sent in [("apart", ["append", "commit"]), ("", ["append", "commit", "rename"])]:
+            self.check(broken, txn(1, append("/x", 100), result="conflict") | dict(sent=sent))
+
     def test_reader_loses_a_conflict(self):
         self.check("serializable", txn(1, read("/x"), result="conflict"))
 
@@ -475,6 +479,7 @@ class Health(Case):
 
     def test_orphans(self):
         self.check("reclaim", dict(event="disks", at=1, used_bytes={"dn1": 0, "dn2": 3 << 20}))
+        self.check("reclaim", dict(event="texts", at=1, kept=["000000000000"]))
 
     def test_deaths(self):
         for broken, excuse, log in [
@@ -483,6 +488,14 @@ class Health(Case):
             ("alive", "full disk", "panicked"),
         ]:
             self.check(broken, dict(event="death", at=1, node="nn1", code=1, excuse=excuse, log=log))
+
+    def test_no_damage_excuses_a_crash(self) -> None:
+        for broken, code in [("", 1), ("alive", -6), ("alive", -9), ("alive", 101), ("alive", 0)]:
+            self.check(broken, dict(event="death", at=1, node="nn1", code=code, excuse="corrupt bytes", log=""))
+
+    def test_a_client_gives_up_only_after_its_timeout(self) -> None:
+        for broken, waited_s in [("", 30), ("waits", 20)]:
+            self.check(broken, txn(1, end=100, result="unavailable") | dict(unavailable=dict(waited_s=waited_s)))
 
     def test_an_empty_record_fails(self):
         self.assertIn("harness", violations(History([])))
