@@ -14,7 +14,7 @@ REFUSAL_EXIT_CODE = 1  # A panic aborts.
 
 
 def stalls(history):
-    """Yields each episode, the longest gap between probes that overlaps it, and the wait for a probe after it."""
+    """Yields each episode and interlude, the longest gap between probes that overlaps it, and the wait for a probe after it."""
     probes = sorted(probe["at"] for probe in history.events["probe"])
     last_moment = max((events[-1]["at"] for events in history.events.values() if events), default=0)
 
@@ -22,15 +22,16 @@ def stalls(history):
         after = bisect.bisect(probes, since)
         return (probes[after] if after < len(probes) else last_moment) - since
 
-    for episode in history.events["episode"]:
+    def gap(start, end):
+        """The probe rests during a lull."""
+        return end - start - sum(max(0, min(end, it["at"]) - max(start, it["start"])) for it in history.events["lull"])
+
+    interludes = [dict(it, kinds=[it["kind"]]) for it in history.events["interlude"]]
+    for episode in history.events["episode"] + interludes:
         first, after = bisect.bisect(probes, episode["start"]), bisect.bisect(probes, episode["at"])
         times = probes[max(0, first - 1) : after + 2] + ([last_moment] if after == len(probes) else [])
         recovery = wait_for_probe(episode["at"])
-        yield episode, max((b - a for a, b in zip(times, times[1:])), default=recovery), recovery
-    # The probe rests during some interludes, so only its return after each is judged.
-    for interlude in history.events["interlude"]:
-        recovery = wait_for_probe(interlude["at"])
-        yield dict(interlude, start=interlude["at"], kinds=[interlude["kind"]], masked=False), recovery, recovery
+        yield episode, max(map(gap, times, times[1:]), default=recovery), recovery
 
 
 def check_progress(history):
@@ -39,10 +40,12 @@ def check_progress(history):
         if recovery > PROGRESS_S:
             yield "progress", f"nothing was written for {recovery:.0f} s after healing {what}"
         elif episode["masked"] and stall > MASKED_STALL_S:
-            yield "progress", f"writes stalled for {stall:.0f} s under the single fault {what}"
+            yield "progress", f"writes stalled for {stall:.1f} s under the single fault {what}"
+        elif episode["event"] == "interlude" and stall > PROGRESS_S:
+            yield "progress", f"writes stalled for {stall:.0f} s during {what}"
     for event in history.events["first_write"]:
         if (seconds := event["at"] - event["start"]) > (MASKED_STALL_S if event["masked"] else PROGRESS_S):
-            yield "progress", f"{event['client']} could not write for {seconds:.0f} s after {event['after']}"
+            yield "progress", f"{event['client']} could not write for {seconds:.1f} s after {event['after']}"
     for event in history.events["stuck"]:
         yield "progress", event["what"]
 

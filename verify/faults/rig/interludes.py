@@ -19,6 +19,7 @@ NEED_LOAD = ("cut links between workers", "catch up under a flood", "crash the c
 
 @contextlib.contextmanager
 def idle(scene):
+    start = now()
     if scene.load.lull.begin(QUIET_WAIT_S):
         scene.victims.append("all was quiet")
     time.sleep(3)
@@ -26,6 +27,7 @@ def idle(scene):
         yield
     finally:
         scene.load.lull.end()
+        scene.load.recorder.add("lull", start=start)
 
 
 def time_a_write(scene, client, after, masked=False):
@@ -111,7 +113,7 @@ def administer(scene, *words):
 
 
 INTERLUDES = [
-    Fault(name, do, role=None, needs=needs, weight=1, masked=False)
+    Fault(name, do, role=None, needs=needs, weight=1, masked=do is cut_client_from_datanodes)
     for name, do, needs in [
         ("faults while idle", faults_while_idle, None),
         ("depose an idle coordinator", depose_idle_coordinator, "network"),

@@ -186,9 +186,9 @@ class Nemesis:
     def _run_interlude(self, interlude):
         if not self.await_whole():
             return False
-        stage = Stage(self._cluster.status())
+        stage, start = Stage(self._cluster.status()), now()
         self._play(interlude, 0, stage, self._interlude_draw.random())
-        self._recorder.add("interlude", kind=interlude.kind)
+        self._recorder.add("interlude", start=start, kind=interlude.kind, masked=interlude.masked)
         recovered = self._await_progress() and self._await_recovery(stage.damaged_roles)
         self._next_interlude = now() + self._between_s
         return recovered

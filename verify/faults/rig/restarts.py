@@ -72,4 +72,4 @@ def _restart_main_process(scene: Any, role: str) -> None:
 
 
 RESTART_FAULTS = [Fault("restart the main process", _restart_main_process, role="worker", needs=None, weight=40, masked=True)]
-RESTARTS = [Fault("restart the workers", _restart_workers, role=None, needs=None, weight=1, masked=False)]
+RESTARTS = [Fault("restart the workers", _restart_workers, role=None, needs=None, weight=1, masked=True)]

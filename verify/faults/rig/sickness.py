@@ -146,7 +146,7 @@ def _steady_jobs(scene):
 
 
 SICK_WORKERS = [
-    Fault(f"sick worker: {name}", _sick_worker(ailment, diagnosis), role=None, needs=needs, weight=1, masked=False)
+    Fault(f"sick worker: {name}", _sick_worker(ailment, diagnosis), role=None, needs=needs, weight=1, masked=True)
     for name, ailment, diagnosis, needs in [
         ("ten times slower", ten_times_slower, "slow", None),
         ("hung disk", hung_disk, "disk_hangs", "volume"),

@@ -35,6 +35,6 @@ def _pause(scene: Any, _role: None) -> None:
 
 
 STRANDINGS = [
-    Fault("cut scripts from the schedulers", _cut_from_schedulers, role=None, needs="network", weight=1, masked=False),
-    Fault("pause scripts past their grace", _pause, role=None, needs=None, weight=1, masked=False),
+    Fault("cut scripts from the schedulers", _cut_from_schedulers, role=None, needs="network", weight=1, masked=True),
+    Fault("pause scripts past their grace", _pause, role=None, needs=None, weight=1, masked=True),
 ]

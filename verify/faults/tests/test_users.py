@@ -254,7 +254,13 @@ class Oddities(Case):
     def test_the_probe_must_come_back_after_an_interlude(self):
         for broken, resumes_at in [("", 30), ("progress", 32)]:
             probes = [dict(event="probe", at=at) for at in [0, *range(resumes_at, 40)]]
-            self.check(broken, *probes, event("interlude") | dict(kind="a cut"))
+            self.check(broken, *probes, event("interlude") | dict(kind="a cut", start=0, masked=False))
+
+    def test_the_probe_goes_on_through_an_interlude_but_for_its_lulls(self) -> None:
+        for broken, masked, lull_s in [("progress", False, 0), ("", False, 20), ("progress", True, 20), ("", True, 39)]:
+            probes = [dict(event="probe", at=at) for at in [0, *range(40, 60)]]
+            interlude = dict(event="interlude", kind="a cut", start=0, at=50, masked=masked)
+            self.check(broken, *probes, interlude, dict(event="lull", start=0, at=lull_s))
 
     def test_the_first_write_after_an_interlude(self):
         for broken, masked, seconds in [("", False, 20), ("progress", True, 20), ("progress", False, 31)]:
