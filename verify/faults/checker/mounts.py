@@ -10,9 +10,9 @@ import zlib
 import content
 from load.transaction import GIVE_UP_S
 
-# A call may fail after 30 s without an answer, and a lease of 20 s may have been renewed some seconds before it began.
-PATIENCE_S = 15
 LEASE_S = 20
+# A lease may have been renewed some seconds before a lock was asked for.
+LOCK_KEPT_S = 15
 # What the kernel says for a mount whose process has gone: to a new call, to one in flight, and of a mapped page.
 ERRORS_OF_THE_DEAD = {errno.ENOTCONN, errno.ECONNABORTED, errno.EFAULT}
 WHOLE = "".join(content.PARTS)
@@ -38,7 +38,7 @@ def check_waits(history):
     def is_excused(code, mounts, start, end):
         was_dead = code in ERRORS_OF_THE_DEAD and any(killed_at.get(mount, end) < end for mount in mounts)
         has_expired = any(it["mount"] in mounts and it["start"] < end and start < it["at"] for it in expiries)
-        return end - start >= PATIENCE_S or was_dead or has_expired
+        return end - start >= GIVE_UP_S or was_dead or has_expired
 
     for txn in history.txns.values():
         if txn.unavailable and txn.unavailable["waited_s"] < GIVE_UP_S:
@@ -82,7 +82,7 @@ def _count(_seed, lock, least, most, found):
 
 def _hold_lock(_seed: int, lock: str, turns: list[dict], total: int | None) -> str | None:
     """A holder may have lost its lock only after a long wait, and then must have saved nothing."""
-    holders = [turn for turn in turns if turn["saved"] or turn["ended"] - turn["asked"] < PATIENCE_S]
+    holders = [turn for turn in turns if turn["saved"] or turn["ended"] - turn["asked"] < LOCK_KEPT_S]
     if any(a["got"] < b["left"] and b["got"] < a["left"] for a, b in itertools.combinations(holders, 2)):
         return "two mounts held one lock at once"
     for turn in holders:

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from checker.history import History
-from checker.mounts import PATIENCE_S
+from load.transaction import GIVE_UP_S
 
 
 def check_streams(history: History) -> Iterator[tuple[str, str]]:
@@ -21,7 +21,7 @@ def check_streams(history: History) -> Iterator[tuple[str, str]]:
 
     probes = sorted(probe["at"] for probe in events["probe"])
     rests = [(it["start"], it["at"]) for it in events["fault"] if "idle" in it["kind"]]
-    stalls = [gap for gap in itertools.pairwise(probes) if gap[1] - gap[0] >= PATIENCE_S and not _overlaps(gap, rests)]
+    stalls = [gap for gap in itertools.pairwise(probes) if gap[1] - gap[0] >= GIVE_UP_S and not _overlaps(gap, rests)]
     fillings = [(it["start"], it["at"]) for it in events["episode"] if sum("full" in kind for kind in it["kinds"]) > 1]
     for stream in streams.values():
         reasons = stalls + (fillings if "full" in stream["said"] else [])

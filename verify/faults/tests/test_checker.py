@@ -354,7 +354,8 @@ class Mounts(Case):
         paused = dict(event="mount_paused", mount="/m1", start=-27, at=3)
         for broken, fault, code, end in [
             ("waits", dict(event="fault", kind="kill: coordinator", start=1, at=2), errno.EIO, 5),
-            ("", dict(event="fault", kind="partition", start=1, at=2), errno.EIO, 30),
+            ("waits", dict(event="fault", kind="partition", start=1, at=2), errno.EIO, 28),
+            ("", dict(event="fault", kind="partition", start=1, at=2), errno.EIO, 32),
             ("", killed, errno.ENOTCONN, 5),
             ("waits", killed, errno.EIO, 5),
             ("waits", {**killed, "mount": "/its-predecessor"}, errno.ENOTCONN, 5),
