@@ -242,7 +242,7 @@ class Caller:
             os.posix_fadvise(handle.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         if how == "lock" and self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK):
             lock(handle.descriptor, is_flock, fcntl.F_UNLCK)
-        if handle.may_break_off and outcome(lambda: read_all(handle.descriptor)) == "ESTALE":
+        if handle.may_break_off and handle.has_broken_off():
             self.counts["broken off"] += 1
         elif how == "map" and (size := os.fstat(handle.descriptor).st_size):
             with mmap.mmap(handle.descriptor, size, prot=mmap.PROT_READ) as mapping:

@@ -71,10 +71,12 @@ class File:
         sharing = sharing if writer in sharing else [writer]
         for handle in self.handles:
             is_local = handle.mount == writer.mount
+            handle.has_missed_rival |= not is_local
             if writer.appends and writer.is_outdated:
                 if is_local and handle.reads:
+                    is_displaced = any(len(it) != len(old) for it in handle.may_show & writer.may_show)
+                    handle.may_break_off |= handle.is_outdated and writer.has_missed_rival and is_displaced
                     handle.allow_appended(new[len(old) :])
-                    handle.may_break_off |= handle.is_outdated
             elif handle in sharing:
                 handle.may_show = {new}
                 continue
@@ -119,6 +121,8 @@ class Handle:
     # Whether it may have been left with a version of its own. If so a write in place may be refused.
     is_outdated: bool = False
     is_locker: bool = False
+    # Whether the other mount has changed the file since it was opened.
+    has_missed_rival: bool = False
     # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
     may_break_off: bool = False
 
@@ -142,9 +146,18 @@ class Handle:
         """If it shares an outdated appender's version, it now shows that with `data` added. Reading it tells whether it does."""
         found = outcome(lambda: read_all(self.descriptor))
         if isinstance(found, str):
-            require_equal("a read beside an outdated appender", (found, self.is_outdated or self.may_break_off), ("ESTALE", True))
+            require_equal("a read beside an outdated appender", (found, self.may_break_off), ("ESTALE", True))
         elif found.endswith(data) and found[: -len(data)] in self.may_show:
             self.may_show.add(found)
+
+    def has_broken_off(self) -> bool:
+        """Any other answer than `ESTALE` is judged as usual."""
+        found = outcome(lambda: read_all(self.descriptor))
+        if isinstance(found, str):
+            require_equal(f"a read through {self.descriptor}", found, "ESTALE")
+            return True
+        self.check(found)
+        return False
 
     def check(self, found: bytes) -> None:
         if found not in self.may_show:
