@@ -111,7 +111,11 @@ pub async fn tell_of_reads(world: Arc<World>) -> StoryVerdict {
 }
 
 pub async fn tell_of_batch_scripts(world: Arc<World>) -> StoryVerdict {
-    tell_of_judges(world.clone(), crate::workload::batch_users::run(&world)).await
+    let users = async {
+        crate::workload::batch_users::run(&world).await?;
+        crate::workload::batch_users::repeat_across_checkpoint(&world).await
+    };
+    tell_of_judges(world.clone(), users).await
 }
 
 /// For `users` who judge for themselves what they see.

@@ -1,14 +1,19 @@
 //! A user who submits batch scripts, cancels and requeues some, and judges what the scheduler says of them by what they wrote.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_client::Client;
 use pactfs_job_api::ScriptClient;
+use pactfs_job_api::link::SchedulerLink;
+use pactfs_job_api::protocol::{Request, Response};
 use pactfs_job_api::scripts::{
-    ArraySpec, ScriptAction, ScriptBody, ScriptFilter, ScriptRunId, ScriptSpec, ScriptState, ScriptStatus,
+    ArraySpec, ScriptAction, ScriptBody, ScriptFilter, ScriptRequest, ScriptResponse, ScriptRunId, ScriptSpec,
+    ScriptState, ScriptStatus,
 };
-use pactfs_types::{ErrorKind, Role};
+use pactfs_types::{ErrorKind, Identity, Role};
 
 use crate::batch_record::file_of;
 use crate::world::World;
@@ -16,6 +21,7 @@ use crate::world::World;
 const SUBMISSIONS: usize = 20;
 /// Longer than a run that was given up goes on.
 const AFTERMATH: Duration = Duration::from_secs(10);
+const SEVERAL_CHECKPOINTS: Duration = Duration::from_secs(12);
 
 struct BatchUser<'a> {
     world: &'a World,
@@ -35,6 +41,28 @@ pub async fn run(world: &World) -> Result<(), String> {
     user.watch(have_ended).await?;
     world.host.sleep(AFTERMATH).await;
     user.judge(&user.watch(have_ended).await?).await
+}
+
+/// Sends one submission twice, as a client does that has lost the answer. In between the log is cut by a checkpoint, and every
+/// scheduler restarts. Random faults hardly ever delay a repeat for that long.
+pub async fn repeat_across_checkpoint(world: &Arc<World>) -> Result<(), String> {
+    let network = world.fabric.attach(&world.director, Identity::new(Role::User, "repeater"));
+    let link = SchedulerLink::new(&world.host, &network, &world.knobs.roster);
+    let spec = Box::new(ScriptSpec { hold: true, ..ScriptSpec::default() });
+    let request = ScriptRequest::Submit { spec, body: ScriptBody::default(), nonce: world.host.random() };
+    let request = Request::Script { run: None, request };
+    let submit = async || loop {
+        match link.call(&request, Bytes::new(), world.knobs.options.timeout).await {
+            Ok(Response::Script(ScriptResponse::Submitted(id))) => return id,
+            _ => world.host.sleep(Duration::from_millis(100)).await,
+        }
+    };
+    let first = submit().await;
+    world.host.sleep(SEVERAL_CHECKPOINTS).await;
+    world.all(Role::Scheduler).for_each(|machine| machine.kill());
+    world.all(Role::Scheduler).for_each(|machine| world.start(machine.name));
+    let second = submit().await;
+    if first == second { Ok(()) } else { Err(format!("one submission has made the scripts {first} and {second}")) }
 }
 
 impl BatchUser<'_> {
