@@ -24,6 +24,7 @@ mod shared_transaction;
 mod slurm;
 mod snapshots;
 mod tools;
+mod torn_reads;
 mod transaction;
 mod under_locks;
 mod whole_changes;
