@@ -91,17 +91,14 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
     let ada = target.peer(Role::User, "ada");
     let mkdir = vec![Op::Mkdir { path: path("/adas"), parents: false, mode: None }];
     let mut adas = std::pin::pin!(async {
-        let open = async || ada.ask(Request::OpenSession { as_user: None, first: None, host: None }).await;
-        let Ok(Response::Session { id: session, .. }) = until_admitted(open).await else {
-            panic!("she has no session")
-        };
-        until_admitted(async || ada.commit(TxnId { session, seq: 0 }, mkdir.clone(), vec![]).await).await.unwrap()
+        let session = ada.open_session().await;
+        ada.commit(TxnId { session, seq: 0 }, mkdir, vec![]).await.unwrap()
     });
     loop {
         tokio::select! {
             biased;
             _ = &mut adas => break,
-            _ = overwrites.next() => assert!(overwrites.len() > 100, "ada has waited for nearly all of them"),
+            _ = overwrites.next() => assert!(overwrites.len() > 900, "ada has waited for a hundred of them"),
         }
     }
 }
