@@ -1,11 +1,12 @@
-"""Progress, repair, reclaim and staying alive. These limits were set before the first run, and are far from typical."""
+"""Progress, repair, reclaim and staying alive."""
 
 import bisect
 
 from load.aftermath import is_repaired
 
 PROGRESS_S = 30  # From healing to the next commit.
-MASKED_STALL_S = 15  # Under one fault that the design hides.
+MASKED_STALL_S = 2  # Under one fault that the design hides, as docs/concepts/limits.md promises.
+HUNG_READ_S = 2  # A hung read is noticed only after this, and the failover follows.
 RECLAIM_S = 90  # From removing every file to empty disks.
 RESIDUE_BYTES_PER_DATANODE = 2 << 20
 # All but the first come only with `--harsh`. To stop is the safe answer to each.
@@ -34,17 +35,21 @@ def stalls(history):
         yield episode, max(map(gap, times, times[1:]), default=recovery), recovery
 
 
+def _masked_stall_s(fault: str) -> float:
+    return MASKED_STALL_S + HUNG_READ_S * ("hung reads" in fault or "reads hung" in fault)
+
+
 def check_progress(history):
     for episode, stall, recovery in stalls(history):
         what = f"{episode['kinds']} at {episode['start']:.1f}-{episode['at']:.1f}"
         if recovery > PROGRESS_S:
             yield "progress", f"nothing was written for {recovery:.0f} s after healing {what}"
-        elif episode["masked"] and stall > MASKED_STALL_S:
+        elif episode["masked"] and stall > _masked_stall_s(what):
             yield "progress", f"writes stalled for {stall:.1f} s under the single fault {what}"
         elif episode["event"] == "interlude" and stall > PROGRESS_S:
             yield "progress", f"writes stalled for {stall:.0f} s during {what}"
     for event in history.events["first_write"]:
-        if (seconds := event["at"] - event["start"]) > (MASKED_STALL_S if event["masked"] else PROGRESS_S):
+        if (seconds := event["at"] - event["start"]) > (_masked_stall_s(event["after"]) if event["masked"] else PROGRESS_S):
             yield "progress", f"{event['client']} could not write for {seconds:.1f} s after {event['after']}"
     for event in history.events["stuck"]:
         yield "progress", event["what"]

@@ -461,6 +461,7 @@ class Health(Case):
     def test_stalls(self):
         for broken, masked, resumes_at in [
             ("", True, 2),
+            ("progress", True, 3),
             ("", False, 31),
             ("progress", True, 31),
             ("progress", False, 70),
