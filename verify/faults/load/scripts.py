@@ -106,7 +106,7 @@ class Scripts:
             self._load.remove(root)
 
     def hasten_checkpoint(self) -> None:
-        """The scheduler frees the texts of ended scripts after an hour, or once 16 MiB more have come. So this sends that much."""
+        """The scheduler frees the texts of ended scripts after an hour, or once 16 MiB more have come. This sends those."""
         texts = lambda: set(self._load.administrator.call("list", path=TEXTS)["names"])
         (filler := self._local / "filler").write_text("#!/bin/sh\n" + "#" * FILLER_BYTES)
         old = texts()
