@@ -273,6 +273,8 @@ impl LocalCluster {
     fn start_stopped(&self, nodes: &[NodePlan], started: &mut Vec<DetachedProcess>) -> Result<()> {
         let _lock = lock(&self.dir)?;
         ["logs", "run"].iter().try_for_each(|folder| fs::create_dir_all(self.dir.join(folder)))?;
+        let mut dying = nodes.iter().filter_map(|node| self.process(node.name)).filter(DetachedProcess::is_killed);
+        dying.try_for_each(|process| process.wait_for_end(Instant::now() + PATIENCE))?;
         for role in START_ORDER {
             let stopped: Vec<_> =
                 nodes.iter().filter(|node| node.role == role && self.process(node.name).is_none()).collect();

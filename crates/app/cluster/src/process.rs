@@ -83,6 +83,14 @@ impl DetachedProcess {
         birth_of(self.pid).is_some_and(|birth| birth == self.birth)
     }
 
+    /// Whether it has been sent `SIGKILL`, after which it takes a moment to end.
+    pub fn is_killed(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid())).unwrap_or_default();
+        let pending =
+            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+        pending.is_some_and(|signals| signals & (1 << (libc::SIGKILL - 1)) != 0)
+    }
+
     pub fn signal(&self, signal: Signal) -> io::Result<()> {
         match rustix::process::kill_process(self.pid, signal) {
             Err(rustix::io::Errno::SRCH) => Ok(()),

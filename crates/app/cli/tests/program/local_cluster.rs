@@ -101,3 +101,15 @@ fn nodes_run_in_the_foreground_from_what_init_wrote() {
     lender.sh("export PACTFS_CLUSTER=keys/client.toml; pactfs mkdir -p /home/ada; pactfs chown ada /home/ada
          pactfs --cluster ada.toml mkdir /home/ada/first; pactfs --cluster ada.toml ls /");
 }
+
+#[test]
+fn a_node_that_has_just_been_killed_by_hand_is_started_again() {
+    let cluster = Cluster::new();
+    for round in 0..20 {
+        let killed = cluster.node("dn1").unwrap().pid.unwrap();
+        let pid = rustix::process::Pid::from_raw(killed as i32).unwrap();
+        rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
+        cluster.start("dn1").unwrap();
+        assert!(cluster.node("dn1").unwrap().pid.is_some_and(|pid| pid != killed), "round {round}");
+    }
+}
