@@ -23,6 +23,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
+| [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite fails its mount's readers (open) |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |
@@ -90,6 +91,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [closed-new-folder-bars-resume](closed-new-folder-bars-resume.md) | A job that had given a new folder mode 600 could not be resumed |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
+| [cluster-start-skips-a-dying-node](cluster-start-skips-a-dying-node.md) | `cluster start` straight after `kill -9` started nothing |
 | [cluster-up-obeys-planted-folder](cluster-up-obeys-planted-folder.md) | `cluster up` ran a cluster that another account had planted |
 | [coded-block-called-corrupt-while-holders-are-down](coded-block-called-corrupt-while-holders-are-down.md) | A coded block was called corrupt while its holders were down |
 | [coded-input-outage-reruns-task](coded-input-outage-reruns-task.md) | A task did not wait for the holders of a coded block |
@@ -189,6 +191,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failing-user-database-turns-owners-into-numbers](failing-user-database-turns-owners-into-numbers.md) | A failing user database turned owners into numbers |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
+| [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolong a dead mount's lease (open) |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
@@ -199,6 +202,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
+| [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflict (open) |
 | [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
 | [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Two mounts both grant a `flock` on a folder (open) |
 | [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree took a folder past its quota |
