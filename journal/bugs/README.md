@@ -435,6 +435,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
 | [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
+| [old-news-of-a-full-disk-fails-a-stream](old-news-of-a-full-disk-fails-a-stream.md) | A write failed for want of room that had just been found again |
 | [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |

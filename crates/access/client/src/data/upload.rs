@@ -33,6 +33,8 @@ use crate::link::retry::Retries;
 
 /// After this many tickets that led to full datanodes we take it that there is no room for now.
 const FULL_TICKETS_MAX: u32 = 6;
+/// Every datanode that is up reports its room several times in this.
+const NEWS_OF_ROOM_TIME: Duration = Duration::from_secs(5);
 /// After this many tickets two receipts from one rack will do, and the coordinator, which knows more, judges them.
 const APART_TICKETS_MAX: u32 = 3;
 /// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
@@ -145,6 +147,7 @@ impl BlockUpload {
         }
         // Or the coordinator would be blamed for the time that the datanodes have used up.
         let time_to_ask = |deadline: Instant| deadline.max(host.now() + cluster.options.timeout / 6);
+        let mut found_full = None;
         while self.ticket.is_none() || !self.is_safe() {
             self.start_puts();
             if self.counted_on() > 0 {
@@ -192,7 +195,15 @@ impl BlockUpload {
                 self.check_hope(retries.deadline)?;
                 cluster.datanodes.refresh(time_to_ask(retries.deadline)).await?;
             }
-            self.take_ticket(time_to_ask(retries.deadline)).await?;
+            match self.take_ticket(time_to_ask(retries.deadline)).await {
+                // Those that had room have just gone, and the coordinator may not have heard that another has some again.
+                Err(error) if error.is_datanodes_full() && self.has_lost_a_put => {
+                    if host.now() - *found_full.get_or_insert(host.now()) > NEWS_OF_ROOM_TIME {
+                        return Err(error);
+                    }
+                }
+                taken => taken?,
+            }
         }
         if self.tickets_used > 1 {
             retries.note_success();
