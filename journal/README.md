@@ -135,6 +135,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [blind-spots](blind-spots.md) | Why did the fault check miss what ordinary users met, and what looks for it now? |
 | [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
 | [reviews/changed-tests](reviews/changed-tests.md) | Is each test that has changed since `e9bd3a6` as strict, file by file? |
+| [reviews/strict-checks](reviews/strict-checks.md) | Are the checks as strict as the documents, and what caused the unexplained failures? |
 | [runs/fault-check](runs/fault-check.md) | What did each long run of the fault check cover, and how long did writes wait? |
 | [runs/promise-checks](runs/promise-checks.md) | Which runs lie behind the list of promises, and what did each break? |
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
