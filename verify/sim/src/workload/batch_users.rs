@@ -50,7 +50,7 @@ pub async fn repeat_across_checkpoint(world: &Arc<World>) -> Result<(), String> 
     let link = SchedulerLink::new(&world.host, &network, &world.knobs.roster);
     let spec = Box::new(ScriptSpec { hold: true, ..ScriptSpec::default() });
     let request = ScriptRequest::Submit { spec, body: ScriptBody::default(), nonce: world.host.random() };
-    let request = Request::Script { run: None, request };
+    let request = Request::Script { run: None, request, fence: None };
     let submit = async || loop {
         match link.call(&request, Bytes::new(), world.knobs.options.timeout).await {
             Ok(Response::Script(ScriptResponse::Submitted(id))) => return id,
