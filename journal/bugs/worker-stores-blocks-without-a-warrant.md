@@ -1,6 +1,6 @@
 # A worker's key could store blocks in a former submitter's name
 
-**Showed.** With a worker's key and a session that it had kept open, a test was given write tickets after the user's job had been cancelled. Such blocks count toward that user's quota.
+**Showed.** By reading: with a session that it had kept open, a worker would be given write tickets after the user's job had been cancelled. Such blocks count toward that user's quota.
 
 **Cause.** `Request::Allocate` needed only a session.
 
