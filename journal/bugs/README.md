@@ -825,6 +825,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
+| [waiting-move-stalls-its-mount](waiting-move-stalls-its-mount.md) | A move that waits for a count holds up its whole mount (open) |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
 | [wal-database-made-again-is-refused](wal-database-made-again-is-refused.md) | A WAL database that was made again was refused |
 | [wal-reader-answers-from-the-past-after-a-pause](wal-reader-answers-from-the-past-after-a-pause.md) | A WAL connection answered from the past after a pause |

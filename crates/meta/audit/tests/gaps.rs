@@ -92,10 +92,11 @@ async fn each_record_that_goes_lies_within_a_gap() {
     let folder = tempfile::tempdir().unwrap();
     let (mut log, mut made) = (start(folder.path()), Vec::new());
     let now_ms = || Host::current().wall_clock().as_millis() as u64;
+    let users = ["ada", "ada", "bob", "ada", "eve"];
     for round in 0..300 {
         let began_ms = now_ms();
         let paths = Vec::from_iter((0..30).map(|nth| format!("/{}/{round}/{nth}", nth % 4)));
-        paths.iter().zip(["ada", "ada", "bob", "ada", "eve"].iter().cycle()).for_each(|(it, by)| read_as(&log, by, it));
+        paths.iter().zip(users.iter().cycle()).for_each(|(it, by)| read_as(&log, by, it));
         made.push((began_ms, now_ms(), paths));
         tokio::time::sleep(std::time::Duration::from_millis(2)).await;
         if round % 100 == 50 {
@@ -107,10 +108,15 @@ async fn each_record_that_goes_lies_within_a_gap() {
     let (kept, records) = (all(&log, LATER).await, records(&log, LATER).await);
     assert!(kept.len() < 3000);
     for (began_ms, ended_ms, paths) in made {
-        let is_in_gap = records.iter().any(
-            |it| matches!(it.event, AuditEvent::Gap { until_ms, .. } if it.at_ms <= ended_ms && began_ms <= until_ms),
-        );
-        assert!(is_in_gap || paths.iter().all(|path| kept.contains(path)), "{paths:?}");
+        for (path, user) in paths.iter().zip(users.iter().cycle()).filter(|(path, _)| !kept.contains(path)) {
+            let covers = |record: &AuditRecord| match &record.event {
+                AuditEvent::Gap { until_ms, reason } => {
+                    record.at_ms <= ended_ms && began_ms <= *until_ms && reason.ends_with(user)
+                }
+                _ => false,
+            };
+            assert!(records.iter().any(covers), "{path}");
+        }
     }
 }
 

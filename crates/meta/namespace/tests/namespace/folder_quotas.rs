@@ -118,6 +118,7 @@ fn a_tree_that_is_too_large_to_count_at_once_is_counted_before_it_moves_in() {
     script.play("now mkdirs /q/new; mv /one /q/new/one => unavailable \n now mv /two /q/two => unavailable");
     finish_counts(&mut script);
     script.play("now mkdirs /q/new; mv /one /q/new/one \n now mv /two /q/two => no_space \n now du /q => 11 1 23");
+    script.play("now folder-quota /q 10 1000 \n now mv /q/new/one /q/renamed; mkdirs /q/empty");
 }
 
 #[test]
