@@ -108,6 +108,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
 | [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
 | [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction |
+| [converted-lock-refuses-sound-writes](converted-lock-refuses-sound-writes.md) | A converted lock refused writes that undid nothing |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
@@ -334,7 +335,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -359,6 +360,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md) | A writer did not follow its folder if the file had had another link |
 | [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
+| [local-copies-crowd-out-scratch-writes](local-copies-crowd-out-scratch-writes.md) | Copies of open files took the room of scratch files |
 | [lock-changes-anothers-version](lock-changes-anothers-version.md) | A lock moves a reader that takes none on to a newer version |
 | [lock-file-holder-reads-old-ledger](lock-file-holder-reads-old-ledger.md) | A lock file does not bring other open files up to date (open) |
 | [lock-file-is-released-before-its-writes-commit](lock-file-is-released-before-its-writes-commit.md) | A lock file was released before the writes that it guarded had committed |
@@ -370,6 +372,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
 | [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
 | [long-snapshot-name-cuts-off-worker](long-snapshot-name-cuts-off-worker.md) | A task could break its worker's connection with a huge name of a snapshot |
+| [look-at-a-mapping-gets-sigbus](look-at-a-mapping-gets-sigbus.md) | A look at a mapping waited for another's lock, or got SIGBUS |
 | [look-at-live-stream-breaks-tuples](look-at-live-stream-breaks-tuples.md) | A `close` during a collection could still make any thread's `tuple(...)` fail |
 | [lookup-answered-from-earlier-call](lookup-answered-from-earlier-call.md) | A name in a moved folder was looked up as an earlier call had seen it |
 | [lost-block-raises-no-alert](lost-block-raises-no-alert.md) | A block whose copies were all corrupt showed in no status or metric |
@@ -401,6 +404,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [marks-break-threads-and-processes](marks-break-threads-and-processes.md) | Marking a block's threads and processes broke some, and missed one kind |
 | [max-age-hides-sqlites-hot-journal](max-age-hides-sqlites-hot-journal.md) | With `--max-age`, SQLite missed a hot journal |
 | [max-age-writes-through-an-old-link](max-age-writes-through-an-old-link.md) | With `--max-age`, changes went through a link that had been replaced |
+| [mended-file-stays-unreadable](mended-file-stays-unreadable.md) | A file that had lost writes stayed barred after it was rewritten |
 | [mended-skipped-sample-leaves-job-up-to-date](mended-skipped-sample-leaves-job-up-to-date.md) | A job with skipped maps stayed up to date when their files were mended |
 | [merged-parent-makes-job-stale](merged-parent-makes-job-stale.md) | An undisturbed job was stale, if one task's missing parents were merged with a folder that another moved there |
 | [metadata-backup-among-the-newest-loses-its-blocks](metadata-backup-among-the-newest-loses-its-blocks.md) | `admin backup --keep 3` freed the second newest backup |
@@ -618,6 +622,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [revived-tree-gets-an-open-parent](revived-tree-gets-an-open-parent.md) | `cp --at -r` made a private parent open to all |
 | [revoked-name-reads-with-old-groups-in-a-restore](revoked-name-reads-with-old-groups-in-a-restore.md) | During a restore, the new holder of a name had the old holder's groups |
 | [revoked-reader-stops-others-following](revoked-reader-stops-others-following.md) | A revoked reader kept others from following a log |
+| [revoked-user-fails-later-openers](revoked-user-fails-later-openers.md) | A revoked user's descriptor fails the stores of a later opener (open) |
 | [revoked-user-fails-others-writes](revoked-user-fails-others-writes.md) | A revoked user's descriptor fails others' stores (open) |
 | [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
@@ -675,7 +680,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
-| [shutil-move-publishes-a-file-with-lost-writes](shutil-move-publishes-a-file-with-lost-writes.md) | Python's `shutil.move` put a file with lost writes in place |
+| [shutil-move-publishes-a-file-with-lost-writes](shutil-move-publishes-a-file-with-lost-writes.md) | Python's `shutil.move` put a file with lost writes in place (open) |
 | [signal-to-srun-kills-the-steps-children](signal-to-srun-kills-the-steps-children.md) | A signal to `srun` killed the step's children |
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
@@ -801,7 +806,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
 | [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |
 | [unlock-at-one-gibibyte-hides-a-failed-commit](unlock-at-one-gibibyte-hides-a-failed-commit.md) | An unlock at 1 GiB hid a failed commit |
-| [unlock-hides-writes-to-a-replaced-file](unlock-hides-writes-to-a-replaced-file.md) | An unlock succeeded though writes to a replaced file were lost |
+| [unlock-hides-writes-to-a-replaced-file](unlock-hides-writes-to-a-replaced-file.md) | An unlock succeeded though writes to a replaced file were lost (open) |
 | [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |

@@ -4,13 +4,11 @@
 
 **Cause.** Only a transaction in the mount's session keeps such a version, and that ends after 20 s of silence.
 
-**Fixed in part.** As soon as a mount knows that an open version has been removed, replaced or rewritten, it copies that to `$TMPDIR` in the background (`local_copies.rs`). It does the same for files of up to 4 MiB that stay open for reading. It reads a copy only where it would have said `ESTALE`.
+**Why it is open.** The cluster cannot tell a paused mount from a dead one, and must free a dead one's blocks. The mount could copy a file to its own disk when it removes it, which would make `rm` of an open file as slow as reading it.
 
-**Cost.** Up to 4 GiB of `$TMPDIR` in 256 files, and one more read of each. No call waits for a copy.
+**Tried and undone.** The mount copied open versions to `$TMPDIR` in the background, once they were removed or replaced, or at once if they had up to 4 MiB. That [broke plain uses](local-copies-crowd-out-scratch-writes.md). It also missed files that were open for writing, had followed an append, or came after the 128th, and any larger one that was replaced during the pause.
+A longer life for readers' pins would only move the bound, and each killed mount would then hold everybody's deleted files.
 
-**Why the rest is open.** A larger file can be replaced during the pause. The cluster cannot tell a paused mount from a dead one, and is promised to end a dead one's transactions after 20 s and to free its blocks. So only a whole copy at every `open` would do, and files can be larger than the mount's disk.
-A longer life for readers' pins would move the bound. It was not built, since a pin keeps everybody's deleted files, and each killed mount would then hold that room.
-
-**Test.** `mount::open_files::open_files_that_are_removed_or_replaced_outlast_a_pause_of_their_mount`, and `bugs/open/paused-mount-loses-open-files-bytes` for the rest.
+**Test.** `bugs/open/paused-mount-loses-open-files-bytes`.
 
 **Found by.** An independent test of the mount.

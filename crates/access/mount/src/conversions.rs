@@ -9,22 +9,41 @@ use std::sync::Arc;
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
+use crate::nodes::Node;
 use crate::open_file::{Conversion, OpenFile};
 use crate::read_ahead::ReadSource;
 use crate::state::Base;
 
 const COMPARED_BYTES: u64 = 4 << 20;
 
+/// What a node showed, and its count of moves then.
+pub struct Shown {
+    base: Arc<Base>,
+    moves: u64,
+}
+
+impl Node {
+    pub fn shown(&self) -> Option<Shown> {
+        let state = self.state.lock();
+        Some(Shown { base: state.base.clone()?, moves: state.moves })
+    }
+}
+
 impl OpenFile {
-    /// For a lock that has been given. `converted` is what the node showed before, if the owner had all those bytes locked already.
-    pub fn note_lock(&self, owner: Owner, converted: Option<Arc<Base>>) {
-        let after = self.node.state.lock().base.clone();
+    /// For a lock that has been given. `converted` is what the node showed just before its reload, if the owner has had all those
+    /// bytes locked throughout. A `flock` that waited has not.
+    pub fn note_lock(&self, owner: Owner, converted: Option<Shown>) {
+        let after = self.node.shown();
         let taking = self.node.shared.locks.table.lock().taking(owner);
         match converted.zip(after).zip(taking) {
-            Some(((before, after), _)) if before.stat.file_version() == after.stat.file_version() => {}
+            Some(((before, after), _)) if before.moves == after.moves => {}
             found => {
-                *self.conversion.lock() =
-                    found.map(|((before, after), taking)| Conversion { owner, taken_at: taking.tick, before, after });
+                *self.conversion.lock() = found.map(|((before, after), taking)| Conversion {
+                    owner,
+                    taken_at: taking.tick,
+                    before: before.base,
+                    after: after.base,
+                });
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::layer::LAYER_BYTES_MAX;
 use crate::nodes::Node;
 use crate::processes::process_of;
 use crate::read_ahead::ReadSource;
-use crate::state::{Base, State, Verdict};
+use crate::state::{Base, State};
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::Grip;
 use crate::tree::Tree;
@@ -100,7 +100,6 @@ impl Tree {
             let watched = std::iter::from_fn(|| due.pop()).filter_map(|number| {
                 let node = this.node(number).ok()?;
                 let state = node.state.lock();
-                state.base.iter().filter(|_| state.stat.links == 0).for_each(|base| this.local_copies.begin(base));
                 let grip =
                     state.reader().filter(|_| state.stat.links > 0 && state.refreshed.elapsed() >= POLL_GAP / 2)?;
                 Some((node.clone(), grip))
@@ -135,10 +134,7 @@ impl Tree {
         asked_at: u64,
     ) -> Option<JoinHandle<Option<()>>> {
         let state = &mut *node.state.lock();
-        if state.learn(stat, asked_at) == Verdict::Outdated && state.version_holder().is_some() && !self.is_transaction
-        {
-            state.base.iter().filter(|base| !base.lives_on_in(stat)).for_each(|base| self.local_copies.begin(base));
-        }
+        state.learn(stat, asked_at);
         let is_due = !self.is_transaction && (state.may_follow(stat) || state.shifting_to.is_some());
         let (tree, node, grip) = (self.clone(), node.clone(), state.reader().filter(|_| is_due)?);
         Some(tokio::spawn(async move { tree.follow(&node, &grip).await }))

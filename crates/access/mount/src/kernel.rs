@@ -623,7 +623,7 @@ impl KernelRequests {
         }
         let file = self.tree.file(handle)?;
         if !file.access.write {
-            return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(node.inode))?);
+            return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(&node))?);
         }
         self.tell(&file, self.tree.commit(&node).await)?;
         Ok(file.check_may_write()?)

@@ -47,7 +47,6 @@ enum Occasion {
     /// It has its lease from the first try.
     SecondOpen,
     Edit,
-    PageFault,
 }
 
 /// Taking.
@@ -66,10 +65,6 @@ impl Tree {
         self.secure_for(file, Guard::InPlace, Occasion::Edit).await
     }
 
-    pub async fn secure_for_mapping(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        self.secure_for(file, Guard::InPlace, Occasion::PageFault).await
-    }
-
     async fn secure_for(self: &Arc<Self>, file: &OpenFile, guard: Guard, occasion: Occasion) -> Result<()> {
         let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + self.timeout);
         let leasing = timeout(self.timeout, node.shared.leasing.lock());
@@ -83,9 +78,6 @@ impl Tree {
                     self.make_way(file).await;
                 }
                 if !self.take_lease(client, file, deadline, occasion).await? {
-                    let state = &mut *node.state.lock();
-                    state.has_given_way = true;
-                    state.files.iter_mut().for_each(|it| it.has_met_a_lock |= it.handle == file.handle);
                     return Ok(());
                 }
             }
@@ -97,9 +89,6 @@ impl Tree {
         let version = node.state.lock().version;
         self.relieve_siblings(node, |other| other.version == version).await;
         let _turn = node.shared.turn.lock().await;
-        if occasion == Occasion::PageFault {
-            self.renew_if_unread(file).await?;
-        }
         let stat =
             last_stat(grip.tenant.files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?)?;
         // A commit in doubt may be what has changed it, and the next one will tell.
@@ -187,7 +176,7 @@ impl Tree {
         deadline: Instant,
         occasion: Occasion,
     ) -> Result<bool> {
-        let is_edit = matches!(occasion, Occasion::Edit | Occasion::PageFault);
+        let is_edit = occasion == Occasion::Edit;
         let mut wait_max = if is_edit { self.timeout / 2 } else { Duration::ZERO };
         while file.node.shared.tenure.lock().is_none() {
             let wait = deadline.saturating_duration_since(Instant::now()).min(wait_max);

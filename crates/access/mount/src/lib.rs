@@ -11,7 +11,7 @@
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
-//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill`, `local_copies` | open files, and what they read |
+//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
@@ -42,7 +42,6 @@ mod layer;
 mod leases;
 mod listing_cache;
 mod listings;
-mod local_copies;
 mod lock_table;
 mod lock_users;
 mod locks;

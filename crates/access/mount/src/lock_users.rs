@@ -133,6 +133,10 @@ impl Tree {
         };
         let (is_fenced, is_lockers, has_writers) = {
             let state = node.state.lock();
+            if state.stat.links == 0 {
+                // A log that has been removed or rotated must fail no unlock.
+                return Ok(());
+            }
             (state.layers().any(|it| it.fence.is_some()), state.last_writer == taking.thread, state.has_writers())
         };
         // They must not commit once another may have had the lock.

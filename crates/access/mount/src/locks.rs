@@ -54,6 +54,11 @@ impl Locking<'_> {
         self.file.node.shared.locks.table.lock().held(self.owner(), &self.range)
     }
 
+    /// Whether its owner had a lock of either sort on each of these bytes. `kept` is what `acquire` gave.
+    fn had_all(&self, kept: &[Lock]) -> bool {
+        kept.iter().map(|it| it.range.end - it.range.start).sum::<u64>() == self.range.end - self.range.start
+    }
+
     /// Whether its owner had all this already. `kept` is what `acquire` gave.
     fn adds_nothing(&self, is_exclusive: bool, kept: &[Lock]) -> bool {
         let had = kept.iter().filter(|it| it.is_exclusive == is_exclusive).map(|it| it.range.end - it.range.start);
@@ -97,13 +102,12 @@ impl Tree {
         }
         let database = database_of(node, &asked.range).filter(|_| asked.held().is_none() && !self.is_transaction);
         let connects = database.is_some() && asked.range.start == CONNECTED_BYTE;
-        let held = locks.table.lock().kept_without(asked.owner(), &asked.lock(false));
-        let converted = node.state.lock().base.clone().filter(|_| asked.adds_nothing(false, &held));
-        loop {
+        let converted = loop {
             if connects && locks.table.lock().processes_at(CONNECTED_BYTE).is_empty() {
                 self.acquire(request, asked, true, taking, waits).await?;
             }
             let mut kept = self.acquire(request, asked, is_exclusive, taking, waits).await?;
+            let converted = node.shown().filter(|_| asked.had_all(&kept));
             let mut caught_up = self.catch_up(asked.file, covered, &[asked.owner()], false).await;
             if matches!(caught_up, Ok(None)) {
                 caught_up = self.follow_other_files(asked.file, process).await.map(|()| None);
@@ -113,13 +117,13 @@ impl Tree {
                 caught_up = self.admit_to_database(database, node, process, connects).await.and(caught_up);
             }
             let obstacle = match caught_up.transpose() {
-                None => break,
-                Some(Ok(Obstacle::Locks(..))) if asked.adds_nothing(is_exclusive, &kept) => break,
+                None => break converted,
+                Some(Ok(Obstacle::Locks(..))) if asked.adds_nothing(is_exclusive, &kept) => break converted,
                 Some(obstacle) => obstacle,
             };
             self.reduce(asked, &kept).await;
             self.outwait(request, asked, obstacle?, process, waits).await?;
-        }
+        };
         asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
         if !self.max_age.is_zero() {
             self.forget_listings();

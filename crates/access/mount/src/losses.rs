@@ -3,12 +3,14 @@
 //! Its writer is told by a `write`, an `fsync` or an unlock. But many programs never check `close`. So whoever next renames or
 //! links the file, or renames a folder above it, is told instead. Only emptying or removing the file undoes the damage.
 //!
-//! Some libraries take a refused rename as their cue to copy. So the process that was refused cannot read the file either.
+//! Some libraries take a refused rename as their cue to copy. So the process that was refused cannot read the file either, for as
+//! long as that is the version which the lost writes were to follow.
 
 use std::sync::Arc;
 
 use pactfs_types::InodeId;
 use pactfs_types::op::Kind;
+use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -19,8 +21,8 @@ use crate::processes::process_of;
 #[derive(Default)]
 pub struct Losses {
     files: Mutex<FxHashMap<InodeId, Vec<Loss>>>,
-    /// The process that was last refused a new name for each file, and why.
-    refusals: Mutex<FxHashMap<InodeId, (Option<u32>, FuseError)>>,
+    /// The process that was last refused a new name for each file, why, and the version that lacks the writes.
+    refusals: Mutex<FxHashMap<InodeId, (Option<u32>, FuseError, FileVersion)>>,
 }
 
 struct Loss {
@@ -69,21 +71,28 @@ impl Losses {
         }
         losses.retain(Loss::is_untold);
         self.refusals.lock().remove(&node.inode);
-        losses.iter().for_each(|loss| self.note_refusal(loss.node.inode, thread, loss.fault));
+        losses.iter().for_each(|loss| self.note_refusal(&loss.node, thread, loss.fault));
         losses.first().map_or(Ok(()), |loss| Err(for_a_path(loss.fault)))
     }
 
-    pub fn note_refusal(&self, file: InodeId, thread: u32, fault: FuseError) {
-        self.refusals.lock().insert(file, (process_of(thread), for_a_path(fault)));
+    pub fn note_refusal(&self, lost: &Node, thread: u32, fault: FuseError) {
+        let version = lost.state.lock().version;
+        self.refusals.lock().insert(lost.inode, (process_of(thread), for_a_path(fault), version));
     }
 
-    pub fn check_may_read(&self, file: InodeId, process: Option<u32>) -> Result<()> {
-        self.refusals.lock().get(&file).filter(|it| it.0 == process).map_or(Ok(()), |it| Err(it.1))
+    pub fn check_may_read(&self, node: &Node, process: Option<u32>) -> Result<()> {
+        let version = node.state.lock().version;
+        match self.refusals.lock().get(&node.inode) {
+            Some(&(refused, fault, lacking)) if refused == process && lacking == version => Err(fault),
+            _ => Ok(()),
+        }
     }
 
     /// For one who asks whether what others have written is saved, as `sync FILE` does. They are still to be told.
-    pub fn check_none_untold(&self, file: InodeId) -> Result<()> {
-        self.files.lock().get(&file).into_iter().flatten().find(|it| it.is_untold()).map_or(Ok(()), |it| Err(it.fault))
+    pub fn check_none_untold(&self, node: &Node) -> Result<()> {
+        let version = node.state.lock().version;
+        let is_lacking = |it: &&Loss| it.is_untold() && it.node.state.lock().version == version;
+        self.files.lock().get(&node.inode).into_iter().flatten().find(is_lacking).map_or(Ok(()), |it| Err(it.fault))
     }
 
     /// One that no call has reported, not even a `close`.

@@ -277,7 +277,7 @@ impl Tree {
             };
             if is_awaited && let Err(fault) = self.commit(version).await {
                 if version.state.lock().loss.is_some() {
-                    self.losses.note_refusal(node.inode, thread, fault);
+                    self.losses.note_refusal(version, thread, fault);
                 }
                 return Err(fault);
             }

@@ -47,8 +47,6 @@ pub struct Opener {
     pub stance: Stance,
     /// Why its appends have been lost, though those of its node's other writers have not.
     pub loss: Option<FuseError>,
-    /// Whether its `open` did not wait for the lease, since another client held a lock.
-    pub has_met_a_lock: bool,
     /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
     pub is_alerted: bool,
 }

@@ -42,16 +42,13 @@ impl Tree {
         }
         if opening.access.read {
             if !opening.access.write {
-                self.losses.check_may_read(node.inode, opening.process)?;
+                self.losses.check_may_read(node, opening.process)?;
             }
             drop(node.purging.lock().await);
         }
         let shifting = if opening.access.write { Some(node.shifting.lock().await) } else { None };
         let file = self.open_and_secure(tenant, node, opening, retry).await?;
         drop(shifting);
-        if file.may_store() {
-            self.drop_unleased_pages(node).await;
-        }
         if let Err(fault) = self.catch_up_at_open(&file).await {
             return self.abandon(&file, fault).await;
         }
@@ -126,9 +123,6 @@ impl Tree {
             let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
-            if let Some(base) = state.base.as_ref().filter(|_| !access.write && !self.is_transaction) {
-                self.local_copies.begin_if_small(base);
-            }
             drop(state);
             self.register(&file);
             return Ok(file);
@@ -204,7 +198,7 @@ impl Tree {
 
     pub fn base_from(&self, files: Files, grip: &Grip, stat: Stat) -> Base {
         let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
-        Base { tenant: grip.tenant.clone(), files, path, stat, local_copy: Arc::default() }
+        Base { tenant: grip.tenant.clone(), files, path, stat }
     }
 
     /// The file's newest version.
@@ -290,7 +284,6 @@ impl Tree {
             heirs: Vec::new(),
             stance: Stance::Holding,
             loss: None,
-            has_met_a_lock: false,
             is_alerted: false,
         }
     }

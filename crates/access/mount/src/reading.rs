@@ -111,20 +111,15 @@ impl Tree {
             return Err(error.into());
         }
         // Its pin may have expired while we were paused, or have been another user's who has been revoked.
-        let newest = match self.pin(&file.grip).await {
-            Ok(newest) if base.lives_on_in(&newest.stat) => newest,
-            Ok(_) | Err(FuseError::STALE) => {
-                let Some(copied) = base.local_copy.read(range).await else {
-                    let name = describe(&file.node);
-                    tracing::warn!("{name} has changed, and the version that was open is no longer kept: {error}");
-                    return Err(FuseError::STALE);
-                };
-                return Ok(vec![copied?]);
-            }
-            Err(fault) => return Err(fault),
-        };
-        let local_copy = Some(base.local_copy.clone()).filter(|it| it.is_whole()).unwrap_or_default();
-        let renewed = Arc::new(Base { stat: base.stat.clone(), local_copy, ..newest });
+        let newest = self.pin(&file.grip).await?;
+        if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
+            tracing::warn!(
+                "{} has changed, and the version that was open is no longer kept: {error}",
+                describe(&file.node)
+            );
+            return Err(FuseError::STALE);
+        }
+        let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
         file.node
             .state
             .lock()

@@ -64,9 +64,9 @@ impl Spill {
     }
 }
 
-pub async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
+async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
     spawn_blocking(work).await.map_err(|_| FuseError::IO)?.map_err(|error| {
-        tracing::warn!("cannot keep an open file's bytes in $TMPDIR: {error}");
+        tracing::warn!("cannot keep an open file's writes in $TMPDIR: {error}");
         FuseError(Errno::from(error))
     })
 }

@@ -18,7 +18,6 @@ use tokio::sync::RwLock;
 
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
-use crate::local_copies::{Copied, LocalCopy};
 use crate::opener::Opener;
 use crate::read_ahead::ReadSource;
 use crate::spill::Spill;
@@ -36,20 +35,6 @@ pub struct Base {
     pub files: Files,
     pub path: FsPath,
     pub stat: Stat,
-    pub local_copy: Arc<LocalCopy>,
-}
-
-impl Base {
-    /// Whether the file of that stat still has all its bytes.
-    pub fn lives_on_in(&self, newest: &Stat) -> bool {
-        newest.file_version() == self.stat.file_version() || newest.continues(&self.stat)
-    }
-}
-
-impl Copied for Base {
-    fn local_copy(&self) -> &LocalCopy {
-        &self.local_copy
-    }
 }
 
 impl ReadSource for Base {
@@ -115,10 +100,10 @@ pub struct State {
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
-    /// Whether it has gone without the lease while it could be mapped for writing without a lock.
+    /// Whether it has let the lease go while it could be mapped for writing without a lock.
     pub has_given_way: bool,
-    /// Whether the kernel has yet to ask for any of its bytes.
-    pub is_unread: bool,
+    /// How often it has moved on to a version that its own commits did not make.
+    pub moves: u64,
     /// Whether it has been read or written since `mappings` last had its pages dropped.
     pub has_new_pages: bool,
     /// While the door moves it on: the size that it is to have.
@@ -188,7 +173,7 @@ impl State {
             is_log: false,
             is_secured: false,
             has_given_way: false,
-            is_unread: true,
+            moves: 0,
             has_new_pages: false,
             shifting_to: None,
             is_half_grown: false,
@@ -258,7 +243,8 @@ impl State {
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
         (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
-        (self.is_broken_off, self.is_unread, self.has_new_pages) = (false, false, true);
+        (self.is_broken_off, self.has_new_pages) = (false, true);
+        self.moves += 1;
         self.lineage.clear();
     }
 

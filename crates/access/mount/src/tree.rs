@@ -22,7 +22,6 @@ use crate::fences::Fences;
 use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::listing_cache::ListingCache;
-use crate::local_copies::LocalCopies;
 use crate::log_copies::LogCopies;
 use crate::losses::Losses;
 use crate::nodes::{Link, Node, Nodes};
@@ -64,7 +63,6 @@ pub struct Tree {
     pub snapshots: Snapshots,
     pub trouble: Trouble,
     pub log_copies: LogCopies,
-    pub local_copies: LocalCopies,
     pub buffers: Buffers,
     pub read_ahead_budget: ReadAheadBudget,
     /// It then takes only the rest of the appends that have begun.
@@ -105,7 +103,6 @@ impl Tree {
             snapshots: Snapshots::default(),
             trouble: Trouble::default(),
             log_copies: LogCopies::default(),
-            local_copies: LocalCopies::default(),
             door,
             buffers: Buffers::default(),
             read_ahead_budget: ReadAheadBudget::default(),

@@ -13,10 +13,10 @@ const HELPERS: &str = r#"
             return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])"#;
 
 #[test]
-fn one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read() {
+fn one_of_a_changed_file_gets_sigbus_though_it_follows_a_read_but_not_if_it_is_read_only() {
     let program = r#"
         def look(file):
-            mmap.mmap(file, 1, prot=mmap.PROT_READ)[0]
+            assert mmap.mmap(file, 1, prot=mmap.PROT_READ)[:] == b"0"
         def read_and_store(file):
             os.read(file, 1)
             mmap.mmap(file, os.fstat(file).st_size)[0] = 1
@@ -24,28 +24,48 @@ fn one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read() 
             file = os.open("here/f", os.O_RDWR)
             open("there/f", "r+b", 0).write(b"2")
             use(file)
-        print(*[ended(after_giving_way, use) == -signal.SIGBUS for use in (look, read_and_store)])"#;
+        print(*[ended(after_giving_way, use) for use in (look, read_and_store)])"#;
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
-    assert_eq!(said, "True True\n");
+    assert_eq!(said, "0 -7\n");
 }
 
 #[test]
-fn one_whose_open_met_a_lock_saves_its_stores_or_gets_sigbus() {
+fn one_whose_open_met_a_lock_can_be_looked_at_before_its_program_takes_its_turn() {
     let program = r#"
-        def store(reads):
-            open("there/f", "w").write("..")
-            with open("there/f", "r+b", 0) as other:
+        def join(case):
+            open(f"there/{case}", "w").write("H.")
+            with open(f"there/{case}", "r+b", 0) as other:
                 fcntl.flock(other, fcntl.LOCK_EX)
-                with open("here/f", "r+b", 0) as file:
-                    reads and file.read()
-                    pages = mmap.mmap(file.fileno(), 0)
-                other.write(b"2")
-            pages[1:] = b"1"
-            pages.close()
-        for reads in False, True:
-            print(ended(store, reads), open("there/f").read())"#;
+                other.write(b"H")
+                files = [os.open(f"here/{case}", os.O_RDWR) for _ in range(1 + (case == "two"))]
+                case == "reads" and os.pread(files[0], 1, 0)
+                if case == "looks":
+                    assert mmap.mmap(files[0], 0, access=mmap.ACCESS_READ)[:] == b"H."
+                mappings = [mmap.mmap(file, 2) for file in files]
+                other.write(b".2")
+            assert all(pages[:1] == b"H" for pages in mappings)
+            [pages.close() for pages in mappings[1:]], [os.close(file) for file in files[1:]]
+            fcntl.flock(files[0], fcntl.LOCK_EX)
+            mappings[0][1:] = b"1"
+            fcntl.flock(files[0], fcntl.LOCK_UN)
+        for case in "grows", "reads", "two", "looks":
+            print(ended(join, case), sh(f"pactfs cat /{case}"), flush=True)"#;
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
-    assert_eq!(said, "0 21\n-7 2.\n");
+    assert_eq!(said, "0 H12\n".repeat(4));
+}
+
+#[test]
+fn a_look_does_not_wait_for_a_lock_holder_that_goes_on_writing() {
+    let program = r#"
+        fcntl.flock(other := os.open("there/f", os.O_RDWR), fcntl.LOCK_EX)
+        os.pwrite(other, b"x", 1)
+        look = "import mmap, os; print(mmap.mmap(os.open('here/f', os.O_RDWR), 1, access=mmap.ACCESS_READ)[:])"
+        looker = subprocess.Popen([sys.executable, "-c", look])
+        while looker.poll() is None:
+            os.pwrite(other, b"y", 1), time.sleep(0.01)
+        print(looker.returncode)"#;
+    let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
+    assert_eq!(said, "b'0'\n0\n");
 }
 
 /// As a second connection of SQLite's does, if the first maps the database.

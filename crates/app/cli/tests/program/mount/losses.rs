@@ -190,3 +190,17 @@ fn a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "EDQUOT True 0\n".repeat(3));
 }
+
+#[test]
+fn a_file_that_has_lost_writes_can_be_read_and_synced_once_another_client_has_rewritten_it() {
+    let program = r#"
+        sh("pactfs quota set --user admin --bytes 1MiB")
+        for name in "moved", "synced":
+            os.write(file := os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            assert attempt(os.close, file) == "EDQUOT"
+        print(attempt(os.rename, "here/moved", "here/f"))
+        sh("printf good > there/moved; printf good > there/synced")
+        print(attempt(lambda: open("here/moved").read()), attempt(os.fsync, open("here/synced")))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EDQUOT\ngood None\n");
+}

@@ -49,32 +49,22 @@ fn so_is_a_deep_one_whose_folders_are_swapped_or_replaced_back_to_back() {
     assert_eq!(said, "True\nTrue\n");
 }
 
-/// The lock shows when the session has ended.
+/// That room is for the writes to removed files, and may lie on the mount itself.
 #[test]
-fn open_files_that_are_removed_or_replaced_outlast_a_pause_of_their_mount() {
+fn files_that_are_only_read_take_no_room_on_the_mounts_own_disk() {
     let program = r#"
         import glob
-        sizes = {"scratch": 5_000_001, "replaced": 5_000_002, "rewritten": 5_000_003, "small": 1_000_004}
-        data = {name: os.urandom(size) for name, size in sizes.items()}
-        [open(f"there/{name}", "wb").write(data[name]) for name in data]
-        files = {name: os.open(f"here/{name}", os.O_RDWR if name == "scratch" else os.O_RDONLY) for name in data}
-        sh("rm here/scratch; echo new > there/new; mv there/new there/replaced; echo new > there/rewritten")
-        fcntl.flock(held := open("here/f"), fcntl.LOCK_SH)
-        def copied():
-            own = [it for it in glob.glob(f"/proc/{HERE}/fd/*") if attempt(os.readlink, it).endswith("(deleted)")]
-            return {attempt(os.path.getsize, it) for it in own}
-        deadline = time.monotonic() + 30
-        while not copied() >= set(sizes.values()) and time.monotonic() < deadline:
-            time.sleep(0.05)
-        os.kill(HERE, signal.SIGSTOP)
-        try:
-            os.unlink("there/small")
-            fcntl.flock(open("there/f"), fcntl.LOCK_EX)
-        finally:
-            os.kill(HERE, signal.SIGCONT)
-        print(*[attempt(os.pread, files[name], sizes[name], 0) == data[name] for name in data])"#;
+        def nameless():
+            return {it for it in glob.glob(f"/proc/{HERE}/fd/*") if attempt(os.readlink, it).endswith("(deleted)")}
+        before, sizes = nameless(), {"small": 3, "removed": 5 << 20}
+        [open(f"there/{name}", "wb").write(os.urandom(size)) for name, size in sizes.items()]
+        files = [open(f"here/{name}", "rb") for name in sizes]
+        os.unlink("here/removed")
+        for _ in range(20):
+            sh("echo >> there/small; pactfs stat /small")
+        print([len(file.read()) >= size for file, size in zip(files, sizes.values())], len(nameless() - before))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "True True True True\n");
+    assert_eq!(said, "[True, True] 0\n");
 }
 
 #[test]

@@ -249,15 +249,48 @@ fn only_sqlites_own_locks_are_spared_another_files_loss() {
 }
 
 #[test]
-fn an_unlock_fails_if_another_client_has_replaced_a_file_that_was_written_under_it() {
+fn an_unlock_succeeds_though_another_client_has_removed_a_log_that_was_written_under_it() {
     let program = r#"
         fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
-        ledger = os.open("here/f", os.O_WRONLY | os.O_APPEND)
-        sh("printf 5 > there/new; mv there/new there/f")
-        os.write(ledger, b"1")
-        print(attempt(fcntl.flock, lock, fcntl.LOCK_UN), open("there/f").read())"#;
+        os.write(os.open("here/f", os.O_WRONLY | os.O_APPEND), b"1")
+        os.unlink("there/f")
+        print(attempt(fcntl.flock, lock, fcntl.LOCK_UN))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "ESTALE 5\n");
+    assert_eq!(said, "None\n");
+}
+
+#[test]
+fn two_programs_that_convert_a_shared_flock_and_read_again_both_write() {
+    let program = r#"
+        def count(path, both):
+            fcntl.flock(file := os.open(path, os.O_RDWR), fcntl.LOCK_SH)
+            both.wait()
+            fcntl.flock(file, fcntl.LOCK_EX)
+            attempt(os.pwrite, file, b"%d" % (int(os.pread(file, 9, 0)) + 1), 0)
+            fcntl.flock(file, fcntl.LOCK_UN), os.close(file)
+        for second in "here", "there":
+            sh(f"printf 0 > here/{second}")
+            both = threading.Barrier(2)
+            threads = [threading.Thread(target=count, args=(f"{top}/{second}", both)) for top in ("here", second)]
+            [it.start() for it in threads], [it.join() for it in threads]
+            print(sh(f"pactfs cat /{second}"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "2\n2\n");
+}
+
+#[test]
+fn a_program_writes_over_its_own_bytes_that_committed_while_its_conversion_waited() {
+    let program = r#"
+        sh("printf 000 > here/f")
+        script = "import fcntl; fcntl.lockf(f := open('here/f'), fcntl.LOCK_SH, 1); print(flush=True)\nwhile open('there/f').read() == '000': pass"
+        reader = subprocess.Popen([sys.executable, "-c", script], stdout=-1)
+        reader.stdout.readline()
+        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 2), os.pwrite(file, b"1", 2)
+        fcntl.lockf(file, fcntl.LOCK_EX, 1)
+        print(attempt(os.pwrite, file, b"2", 2), os.close(file), reader.wait(), sh("pactfs cat /f"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "1 None 0 002\n");
 }
 
 #[test]
