@@ -28,7 +28,7 @@ pub struct OpenFile {
     resizings: Mutex<Option<u64>>,
     /// Whether a `close` has failed to commit its writes.
     has_failed_to_close: AtomicBool,
-    /// Whether its last write looked like the header of the frame that ends a transaction in [SQLite's log](crate::wal).
+    /// Whether its next write may go on with the frame that ends a transaction in [SQLite's log](crate::wal).
     pub has_begun_last_frame: AtomicBool,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
     lock_owners: Mutex<Vec<LockOwner>>,

@@ -25,6 +25,8 @@ pub const CONNECTED_BYTE: u64 = 128;
 const FIRST_LOCK_BYTE: u64 = 120;
 /// A frame is written as its header and then its page. The second word of a header is zero unless the frame ends a transaction.
 const FRAME_HEADER_BYTES: usize = 24;
+/// The kernel may pass one `write` on in parts, which it cuts at multiples of this.
+const CUT_BYTES: u64 = 4096;
 const LOG: &str = "-wal";
 const JOURNAL: &str = "-journal";
 
@@ -78,9 +80,16 @@ impl Tree {
     }
 
     /// Call this after each write has been taken.
-    pub async fn commit_if_last_frame(self: &Arc<Self>, file: &OpenFile, data: &[u8]) -> Result<()> {
-        let is_header = data.len() == FRAME_HEADER_BYTES && data[4..8] != [0; 4];
-        let is_page = file.has_begun_last_frame.swap(is_header, Ordering::Relaxed);
+    pub async fn commit_if_last_frame(self: &Arc<Self>, file: &OpenFile, offset: u64, data: &[u8]) -> Result<()> {
+        let [may_follow_a_cut, may_be_cut] =
+            [offset, offset + data.len() as u64].map(|it| it.is_multiple_of(CUT_BYTES));
+        let is_header = match data.len() {
+            FRAME_HEADER_BYTES => data[4..8] != [0; 4],
+            // A part of a header is taken for the last frame's.
+            bytes => bytes < FRAME_HEADER_BYTES && (may_follow_a_cut || may_be_cut),
+        };
+        let is_page = file.has_begun_last_frame.load(Ordering::Relaxed);
+        file.has_begun_last_frame.store(is_header || (is_page && may_be_cut), Ordering::Relaxed);
         // A header can be written again after its page, with a new checksum.
         if (is_header || is_page) && file.opened_as.as_ref().is_some_and(|it| !self.database_of_log(it, LOG).is_empty())
         {

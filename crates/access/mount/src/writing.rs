@@ -60,10 +60,10 @@ struct Author<'a> {
 impl Tree {
     /// Edits are taken in the order in which these futures are first polled.
     pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
-        let written = if let Edit::Write { data, .. } = &edit { Some(data.clone()) } else { None };
+        let written = if let Edit::Write { offset, data, .. } = &edit { Some((*offset, data.clone())) } else { None };
         let mut edited = self.edit_in_order(file, edit).await;
-        if let (Ok(()), Some(data)) = (edited, &written) {
-            edited = self.commit_if_last_frame(file, data).await;
+        if let (Ok(()), Some((offset, data))) = (edited, &written) {
+            edited = self.commit_if_last_frame(file, *offset, data).await;
         }
         if edited.is_err() && written.is_some() {
             self.purge(&file.node).await;

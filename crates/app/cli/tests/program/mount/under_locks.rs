@@ -365,3 +365,27 @@ fn a_load_that_syncs_nothing_and_meets_a_quota_can_be_rolled_back() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "('old', 2000)\n".repeat(3));
 }
+
+#[test]
+fn a_wal_database_confirms_no_row_whose_last_frame_is_refused_after_the_kernel_has_cut_it() {
+    let program = r#"
+        import sqlite3
+        for cut, room in ("page", 4119), ("header", 0):
+            sh(f"mkdir here/{cut}; pactfs quota set --folder /{cut} --bytes 1GiB")
+            db = sqlite3.connect(f"here/{cut}/db", isolation_level=None)
+            db.executescript("pragma journal_mode = wal; pragma synchronous = normal; create table t (n); insert into t values (0)")
+            while cut == "header" and os.path.getsize(f"here/{cut}/db-wal") % 4096 <= 4072:
+                db.execute("insert into t values (0)")
+            sh(f"sync here/{cut}/*")
+            used = sum(it.stat().st_size for it in os.scandir(f"here/{cut}"))
+            sh(f"pactfs quota set --folder /{cut} --bytes {used + room}")
+            try:
+                db.execute("insert into t values (1)")
+            except sqlite3.Error:
+                print("refused", end=" ")
+            db.close()
+            sh(f"pactfs quota set --folder /{cut} --bytes none")
+            print(*sqlite3.connect(f"there/{cut}/db").execute("select sum(n) from t").fetchone())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "refused 0\n".repeat(2));
+}
