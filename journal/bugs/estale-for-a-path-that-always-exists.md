@@ -10,6 +10,7 @@ That mends `open`, `stat`, `access` and `chdir`. The test swaps back to back aga
 **Cost.** For 10 s after a second try, each folder on its path costs a request.
 
 **Why the rest is open.** A change cannot be made in a snapshot. It would have to find the folder again and repeat until it wins, which was not built.
+If the folder is swapped back before `run_checked` asks why the change failed, the error is `ENOENT`. A `chmod` met that in half the runs, and now gives `ESTALE` again. By reading, changes of names and of extended attributes can still meet it.
 
 **Test.** `mount::open_files::a_path_that_exists_in_every_commit_is_always_found` and `so_is_a_deep_one_whose_folders_are_swapped_or_replaced_back_to_back`, and `bugs/open/estale-for-a-path-that-always-exists` for the rest.
 

@@ -146,7 +146,11 @@ impl Tree {
                 .chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)])
                 .collect()
         };
-        let stat = answers_of(self.run_on(&tenant.files, tenant, node, step).await?.1).and_then(last_stat);
+        let stat = match self.run_on(&tenant.files, tenant, node, step).await {
+            // A folder on its path was moved away, and has been moved back since.
+            Err(FuseError(Errno::ENOENT)) => return Err(FuseError::STALE),
+            ran => answers_of(ran?.1).and_then(last_stat),
+        };
         let may_shut_out = match self.tenants {
             Tenants::One(_) => change.mode.is_some_and(|mode| mode & 0o500 != 0o500),
             Tenants::All(_) => !sets_only_times,

@@ -21,8 +21,15 @@ use crate::processes::process_of;
 #[derive(Default)]
 pub struct Losses {
     files: Mutex<FxHashMap<InodeId, Vec<Loss>>>,
-    /// The process that was last refused a new name for each file, why, and the version that lacks the writes.
-    refusals: Mutex<FxHashMap<InodeId, (Option<u32>, FuseError, FileVersion)>>,
+    refusals: Mutex<FxHashMap<InodeId, Refusal>>,
+}
+
+/// The last refusal of a new name for a file.
+struct Refusal {
+    process: Option<u32>,
+    fault: FuseError,
+    /// The one that lacks the writes.
+    version: FileVersion,
 }
 
 struct Loss {
@@ -77,13 +84,15 @@ impl Losses {
 
     pub fn note_refusal(&self, lost: &Node, thread: u32, fault: FuseError) {
         let version = lost.state.lock().version;
-        self.refusals.lock().insert(lost.inode, (process_of(thread), for_a_path(fault), version));
+        self.refusals
+            .lock()
+            .insert(lost.inode, Refusal { process: process_of(thread), fault: for_a_path(fault), version });
     }
 
     pub fn check_may_read(&self, node: &Node, process: Option<u32>) -> Result<()> {
         let version = node.state.lock().version;
         match self.refusals.lock().get(&node.inode) {
-            Some(&(refused, fault, lacking)) if refused == process && lacking == version => Err(fault),
+            Some(refusal) if refusal.process == process && refusal.version == version => Err(refusal.fault),
             _ => Ok(()),
         }
     }
