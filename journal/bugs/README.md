@@ -65,8 +65,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
+| [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
+| [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returns though the first failed (open) |
+| [caches-transaction-loses-its-own-updates](caches-transaction-loses-its-own-updates.md) | `simplecache`'s transaction lost its own updates |
 | [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
 | [cancelling-array-on-full-disks-stops-scripts](cancelling-array-on-full-disks-stops-scripts.md) | Cancelling an array on full disks stopped all scripts |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
@@ -86,6 +89,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [chmod-stops-open-descriptor](chmod-stops-open-descriptor.md) | A mode that is closed after `open` stops reads by the open descriptor |
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
+| [close-beneath-an-open-writer-saves-half](close-beneath-an-open-writer-saves-half.md) | A `close` beneath an open writer saves half a file (open) |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
 | [closed-new-folder-bars-resume](closed-new-folder-bars-resume.md) | A job that had given a new folder mode 600 could not be resumed |
@@ -134,6 +138,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
+| [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [decoding-destroys-a-block-with-unnoticed-rot](decoding-destroys-a-block-with-unnoticed-rot.md) | Decoding destroyed a block of which four fragments had rotted unnoticed |
@@ -176,6 +181,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
+| [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder is not fenced (open) |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
@@ -188,6 +194,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failed-prune-drops-the-sound-points](failed-prune-drops-the-sound-points.md) | A `prune` that failed had already dropped the sound points |
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
+| [failed-transaction-starves-thread-pools](failed-transaction-starves-thread-pools.md) | A failed fsspec transaction kept pools from starting threads |
 | [failed-user-add-changes-the-groups](failed-user-add-changes-the-groups.md) | A failed `user add` changed the groups |
 | [failing-user-database-turns-owners-into-numbers](failing-user-database-turns-owners-into-numbers.md) | A failing user database turned owners into numbers |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
@@ -702,10 +709,12 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
 | [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs (open) |
+| [snakemake-cp-a-overwrites-a-hard-linked-backup](snakemake-cp-a-overwrites-a-hard-linked-backup.md) | A Snakemake rule's `cp -a` overwrote a hard-linked backup |
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
+| [snakemake-moved-folder-loses-a-chmod](snakemake-moved-folder-loses-a-chmod.md) | A Snakemake rule's `chmod` in a moved folder was lost |
 | [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
-| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` or `cp -a` onto a file split hard links |
+| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links (open) |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
 | [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |
@@ -725,7 +734,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
+| [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignore their partition's own group (open) |
+| [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |
 | [spark-overwrite-drops-its-own-new-partition](spark-overwrite-drops-its-own-new-partition.md) | `saveAsTable` removed a partition that it had just written |
+| [spark-overwrite-of-a-linked-table-loses-a-partition](spark-overwrite-of-a-linked-table-loses-a-partition.md) | A Spark overwrite of a table at a link lost a partition |
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |

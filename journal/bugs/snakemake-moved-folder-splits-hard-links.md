@@ -4,10 +4,8 @@
 
 **Cause.** In the overlay `mv` copies a folder and removes it, which leaves just what `cp -a` and `rm -r` leave.
 
-**Fix.** Names within the folder stay one file, as they would after either command. A link to a file outside it is still split. Taking it for a rename kept a deliberate copy linked to its original, which a later edit then destroyed.
+**Fix.** None. Taking it for a rename kept a deliberate copy linked to its original, which a later edit then destroyed. Joining only the names within the folder [lost a `chmod`, and joined names that the rule had parted](snakemake-moved-folder-loses-a-chmod.md).
 
-**Cost.** A rule fails if it goes on to change one of those names in place.
-
-**Test.** `test_a_moved_folder_keeps_its_hard_links`, whose second case is expected to fail.
+**Test.** `test_a_moved_folder_keeps_its_hard_links`, which is expected to fail.
 
 **Found by.** An independent test of the clients.

@@ -287,3 +287,48 @@ def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluste
             assert spark.read.parquet(f"file://{files}/{table.name}").count() == count
             # It makes the mount remember both folders.
             cluster.run("ls", "-l", files, files / table.name)
+
+
+@one_catalog
+def test_such_a_mount_does_not_keep_the_notice_of_new_partitions(spark, cluster, table):
+    with cluster.another_mount("--max-age", "10min") as files:
+        folder = files / table.name
+        folder.mkdir()
+        spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{folder}'")
+        for end in 8, 16, 24:
+            spark.sql(f"insert into sales select id, id from range({end - 8}, {end})")
+            assert [name for name in os.listdir(folder) if name.startswith("_")] == ["_SUCCESS"]
+            assert spark.table("sales").count() == end
+
+
+@one_catalog
+@pytest.mark.parametrize("way", ["sales", "alias", "real"])
+def test_an_overwrite_of_a_table_at_a_link_keeps_a_partition_that_is_placed_below_it(spark, table, way):
+    (table / "real").mkdir(parents=True)
+    (table / "sales").symlink_to("real")
+    (table / "alias").symlink_to("sales")
+    spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{table}/sales'")
+    spark.sql(f"alter table sales add partition (day = 1) location 'file://{table}/{way}/one'")
+    spark.sql("insert overwrite sales values (11, 1), (22, 2)")
+    assert sorted(spark.table("sales").collect()) == [(11, 1), (22, 2)]
+
+
+@one_catalog
+def test_a_query_does_not_wait_for_a_notice_that_only_its_mount_remembers(spark, cluster, table):
+    spark.sql("select 1 as id, 1 as day").write.parquet(f"file://{table}", partitionBy="day")
+    (table / "_ADDING_PARTITIONS-1").touch()
+    with cluster.another_mount("--max-age", "10min") as files:
+        spark.sql(f"create table sales (id int, day int) using parquet partitioned by (day) location 'file://{files}/{table.name}'")
+        spark.sql("repair table sales")
+        cluster.run("ls", "-l", files, files / table.name)
+        (table / "_ADDING_PARTITIONS-1").unlink()
+        assert spark.table("sales").count() == 1
+
+
+@one_catalog
+@pytest.mark.xfail(reason="spark-files-ignore-their-partitions-group", raises=AssertionError, strict=True)
+def test_appended_files_get_their_partitions_own_group(spark, cluster, table):
+    for command in ["mkdir", "-p"], ["chown", ":patients"], ["chmod", "2775"]:
+        cluster.run("pactfs", *command, f"/{table.name}/day=1")
+    spark.sql("select 1 as id, 1 as day").write.parquet(f"file://{table}", "append", partitionBy="day")
+    assert {file["group"] for file in cluster.json("ls", f"/{table.name}/day=1")} == {"patients"}

@@ -380,7 +380,7 @@ class Backend(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
-        with _layers.caches_upload() as drafts:
+        with _layers.caches_upload(lambda: self._files._in_transaction) as drafts:
             if drafts:
                 return self._store_drafts(drafts, rpath if isinstance(rpath, list) else [rpath])
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
@@ -399,6 +399,9 @@ class Backend(AbstractFileSystem):
             for draft, path in zip(drafts, paths, strict=True):
                 filesystem.put_file(draft.fn, path, mode="create" if "x" in draft.mode else "overwrite")
 
+        # A cache ignores `autocommit=False`, so the program's `commit` comes after that of `close`.
+        if all(getattr(draft, "is_uploaded", False) for draft in drafts):
+            return
         for draft in drafts:
             _layers.check_draft_is_whole(draft)
         if len(drafts) > 1 and isinstance(files := self._files_to_change, Client):

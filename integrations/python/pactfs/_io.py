@@ -370,11 +370,11 @@ class Transactional(Raw):
             self._expect()
         return size
 
-    def content_version(self) -> str:
-        """Differs once the file's bytes have changed, by a commit or within this transaction."""
+    def content_version(self) -> tuple[str, int]:
+        """Differs once the file's bytes have changed, by a commit or within this transaction, whose edits it counts."""
         with self._in_place():
             stat = json.loads(self._files.stat(self._path, True, "all"))
-        return json.dumps([stat["inode"], stat["changed_by"], stat["edits"]])
+        return json.dumps([stat["inode"], stat["changed_by"]]), stat["edits"]
 
     def readable(self) -> bool:
         return True

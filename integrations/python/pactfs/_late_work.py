@@ -30,6 +30,9 @@ class _Barrier:
         self.until = time.monotonic() + _WAKING_S_MAX
 
     def run(self, *_: object) -> None:
+        # As `submit` does. Otherwise the pool would count this thread as idle twice, and start too few.
+        if pool := sys._getframe(1).f_locals["executor_reference"]():
+            pool._idle_semaphore.acquire(blocking=False)
         while time.monotonic() < self.until:
             time.sleep(0.001)
 
@@ -78,8 +81,15 @@ def _items(queues: dict[threading.Thread, Any]) -> Iterator[object]:
                 if not top or top.f_code is not pools._worker.__code__:
                     del queues[thread]
                     yield from filter(None, [_item_in(top)])
-                else:
+                elif sys.version_info >= (3, 13):
                     queue.put(barrier)
+                else:
+                    # These keep an item in the queue until its thread wakes, and may miscount after a barrier.
+                    del queues[thread]
+                    variables = top.f_locals
+                    # The frame keeps this copy of them, which must not keep the pool alive.
+                    variables.pop("executor", None)
+                    yield from filter(None, [variables.pop("work_item", None)])
             time.sleep(0.001 * bool(queues))
     finally:
         barrier.until = 0

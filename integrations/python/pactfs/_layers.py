@@ -19,6 +19,7 @@ from fsspec.core import OpenFile, OpenFiles, get_compression, open_files
 from fsspec.implementations.cached import (
     CachingFileSystem,
     LocalTempFile,
+    SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
     WriteCachedTransaction,
 )
@@ -56,6 +57,8 @@ def check_cache_may_open() -> None:
             _check_mode(frame.f_locals["path"], frame.f_locals["mode"])
             if "r" not in frame.f_locals["mode"]:
                 _prepare_to_write(frame.f_locals["self"], frame.f_locals["path"])
+        elif frame.f_code is SimpleCacheFileSystem.info.__code__:
+            _wrappers.drop_replaced_drafts(frame.f_locals["self"])
 
 
 def _check_mode(path: str, mode: str) -> None:
@@ -105,19 +108,34 @@ def key_for_cache(path: str, version: Callable[[str], str]) -> str:
 
 
 @contextlib.contextmanager
-def caches_upload() -> Iterator[list[Any]]:
-    """Surrounds a `put`. Gives the drafts that a cache is uploading by it, if any, and then removes them."""
-    copies = _copies_being_uploaded()
+def caches_upload(in_transaction: Callable[[], bool]) -> Iterator[list[Any]]:
+    """Surrounds a `put`. Gives the drafts that a cache is uploading by it, if any, and then disposes of them."""
+    copies, is_committed = _copies_being_uploaded(), False
     try:
+        will_commit = bool(copies) and not in_transaction()
         yield copies
+        is_committed = will_commit and not in_transaction()
+        for copy in copies:
+            copy.is_uploaded = True
     finally:
         for copy in copies:
             # `commit_many` would upload each file again as it closes it.
             copy.autocommit = False
-            # The next reader must fetch the file anew.
-            for local in copy.fn, _wrappers.shared_copy_of(copy.fn) or copy.fn:
-                with contextlib.suppress(FileNotFoundError):
-                    os.remove(local)
+            with contextlib.suppress(FileNotFoundError):
+                _dispose_of(copy, is_committed)
+
+
+def _dispose_of(draft: Any, is_committed: bool) -> None:
+    many = _callers.call_of(WholeFileCacheFileSystem.commit_many)
+    cache, shared = many.f_locals["self"] if many else draft.fs, _wrappers.shared_copy_of(draft.fn)
+    # A checked copy must stay the version that it is filed under.
+    if not shared or getattr(cache, "check_files", False):
+        os.remove(draft.fn)
+    elif is_committed and isinstance(cache, CachingFileSystem) and not cache.compression:
+        os.replace(draft.fn, shared)
+    else:
+        os.remove(draft.fn)
+        os.remove(shared)
 
 
 def _copies_being_uploaded() -> list[Any]:

@@ -6,13 +6,20 @@ two opens together, and a read of pages fails if the file has changed since that
 
 from __future__ import annotations
 
+import hashlib
 import itertools
-from typing import cast
+from typing import NamedTuple, cast
 
 from . import _callers, _io, errors
 
 _WHOLE_READS = {("pandas.io.parquet", "read_parquet"), ("pyarrow.parquet.core", "read_table")}
 _MAGIC = (b"PAR1", b"PARE")
+
+
+class Footer(NamedTuple):
+    version: tuple[str, int]
+    digest: bytes | None
+    """Only for an uncommitted file, whose commit will give the same bytes another version."""
 
 
 def is_for_one_read() -> bool:
@@ -27,11 +34,11 @@ def is_for_one_read() -> bool:
     return False
 
 
-def footers_of_caller() -> dict[str, str] | None:
+def footers_of_caller() -> dict[str, Footer] | None:
     """If a handler of pyarrow's is opening a file, the version of each path's footer that it last read."""
     for frame in itertools.islice(_callers.frames(), 4):
         if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pyarrow.fs", "open_input_file"):
-            return cast("dict[str, str]", vars(frame.f_locals["self"]).setdefault("_pactfs_footers", {}))
+            return cast("dict[str, Footer]", vars(frame.f_locals["self"]).setdefault("_pactfs_footers", {}))
     return None
 
 
@@ -40,7 +47,7 @@ class Reader(_io._Reader):
 
     raw: _io.Transactional
 
-    def __init__(self, raw: _io.Transactional, footers: dict[str, str]) -> None:
+    def __init__(self, raw: _io.Transactional, footers: dict[str, Footer]) -> None:
         raw.is_buffered = True
         super().__init__(raw, _io.BUFFER_BYTES)
         self._footers, self._is_checked = footers, False
@@ -51,8 +58,24 @@ class Reader(_io._Reader):
         start, data, path = self.tell(), super().read(size), self.raw.name
         if (data.endswith(_MAGIC) or path in self._footers) and start + size == self.size:
             if data.endswith(_MAGIC):
-                self._footers[path] = self.raw.content_version()
-        elif start > 0 and path in self._footers and self._footers[path] != self.raw.content_version():
-            raise errors._of("conflict", f"{path} has changed since pyarrow read its footer; open the dataset again")
+                self._note_footer(self.raw.content_version())
+        elif start > 0 and (known := self._footers.get(path)) and known.version != (now := self.raw.content_version()):
+            if not known.digest or known.digest != self._digest_of_footer():
+                raise errors._of("conflict", f"{path} has changed since pyarrow read its footer; open the dataset again")
+            self._note_footer(now)
         self._is_checked = True
         return data
+
+    def _note_footer(self, version: tuple[str, int]) -> None:
+        _, edits = version
+        self._footers[self.raw.name] = Footer(version, self._digest_of_footer() if edits else None)
+
+    def _digest_of_footer(self) -> bytes:
+        """A file ends with its footer, the footer's length in four bytes, and the magic."""
+        place = self.tell()
+        self.seek(max(0, self.size - 8))
+        length = int.from_bytes(super().read(4), "little") + 8
+        self.seek(max(0, self.size - length) if super().read(4) in _MAGIC else self.size)
+        digest = hashlib.sha256(super().read()).digest()
+        self.seek(place)
+        return digest

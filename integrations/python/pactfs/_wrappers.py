@@ -8,6 +8,7 @@ A wrapper's `transaction` sets a flag on the wrapper and tells us nothing, so a 
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import os
 import uuid
@@ -17,7 +18,7 @@ from types import FrameType
 from typing import Any
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
 from . import _callers, errors
 
@@ -40,6 +41,9 @@ class _DraftMapper:
         else:
             mode = caller.f_locals.get("mode", "r") if caller.f_code.co_name == "_open" else "r"
         if "r" in mode:
+            cache = caller.f_locals.get("self")
+            if drafts := [draft for draft in _awaiting_commit(cache) if draft.path == path]:
+                return os.path.relpath(str(drafts[-1].fn), _own(cache)["storage"][-1])
             return str(self.shared(path))
         folder, name = os.path.split(self.shared(path))
         return os.path.join(folder, f"{_DRAFT_PREFIX}{uuid.uuid4().hex}-{name}")
@@ -69,6 +73,25 @@ def adopt_calling_caches() -> None:
             if isinstance(cache, WholeFileCacheFileSystem):
                 cache._mapper = _DraftMapper(getattr(mapper := cache._mapper, "shared", mapper))
             _caches[id(cache)] = cache
+
+
+def _awaiting_commit(cache: Any) -> list[Any]:
+    """The finished drafts of a cache's own transaction, oldest first. Its readers are given these."""
+    if isinstance(cache, SimpleCacheFileSystem) and cache._intrans:
+        return [draft for draft in list(cache.transaction.files) if draft.fh.closed]
+    return []
+
+
+def drop_replaced_drafts(cache: Any) -> None:
+    """A cache's `info` describes the first draft of a path that its transaction has."""
+    drafts = _awaiting_commit(cache)
+    newest = {draft.path: draft for draft in drafts}
+    for draft in drafts:
+        if draft is not newest[draft.path]:
+            # Another thread may have been first.
+            with contextlib.suppress(ValueError):
+                cache.transaction.files.remove(draft)
+                draft.discard()
 
 
 def shared_copy_of(draft: str) -> str | None:

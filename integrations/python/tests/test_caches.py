@@ -293,3 +293,20 @@ def test_an_older_exception_discards_a_file_beneath_anothers_text_layer(client, 
         with contextlib.suppress(ZeroDivisionError), fsspec.open(f"{cache}pactfs://{path}", "w").open():
             raise
     assert client.read(path) == b"old"
+
+
+@KINDS
+def test_a_write_leaves_readers_a_local_copy(path, kind):
+    local = fsspec.open_local(url := f"{kind}::pactfs://{path}")
+    with fsspec.open(url, "wb") as file:
+        file.write(b"new")
+    assert read_url(local) == read_url(url) == b"new"
+
+
+@KINDS
+def test_a_file_can_be_committed_after_its_close(client, spec, path, kind):
+    file = fsspec.filesystem(kind, fs=spec).open(path, "wb", autocommit=False)
+    file.write(b"new")
+    file.close()
+    file.commit()
+    assert client.read(path) == b"new"

@@ -1,6 +1,7 @@
 """The bugs that are open. Each has a page of its name in journal/bugs."""
 
 import contextlib
+import gzip
 import subprocess
 import sys
 import threading
@@ -12,6 +13,8 @@ import pyarrow.dataset
 import pyarrow.fs
 import pytest
 from conftest import PATIENCE_S
+
+from pactfs import errors
 
 
 def open_bug(name):
@@ -76,3 +79,25 @@ def test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version(c
     client.put(f"{home}/f", pandas.DataFrame(tables[1]).to_parquet())
     pyarrow.dataset.dataset(f"{home}/f", filesystem=arrow).to_table()
     assert dataset.to_table().to_pydict() in tables
+
+
+@open_bug("caches-second-close-hides-a-failure")
+def test_a_caches_file_is_saved_if_a_second_close_returns(client, spec, home):
+    file = fsspec.filesystem("simplecache", fs=spec).open(f"{home}/f", "wb")
+    client.mkdir(f"{home}/f")
+    with pytest.raises(OSError):
+        file.close()
+    with contextlib.suppress(OSError):
+        file.close()
+        assert spec.isfile(f"{home}/f")
+
+
+@open_bug("close-beneath-an-open-writer-saves-half")
+def test_a_close_beneath_an_open_compressor_publishes_nothing(client, home):
+    client.put(f"{home}/f", b"old")
+    with contextlib.suppress(errors.Invalid), client.open(f"{home}/f", "wb") as file:
+        writer = gzip.GzipFile(fileobj=file, mode="wb")
+        writer.write(b"reads")
+    with contextlib.suppress(ValueError, errors.Invalid):
+        writer.close()
+    assert client.read(f"{home}/f") == b"old"

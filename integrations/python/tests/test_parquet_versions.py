@@ -1,5 +1,7 @@
 """pyarrow opens a Parquet file once for its footer, and again for its pages."""
 
+import contextlib
+
 import fsspec
 import pandas
 import pyarrow.dataset
@@ -57,3 +59,17 @@ def test_one_filesystem_of_pyarrows_reads_each_new_version(client, path):
         assert arrow.open_input_file(path).read(4) == b"PAR1"
         assert arrow.open_input_file(path).read() == data
         assert pyarrow.parquet.read_table(path, filesystem=arrow).to_pydict() == table
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+@pytest.mark.parametrize("suffix", ["", ".new"])
+def test_a_dataset_outlasts_the_commit_of_its_own_file(path, suffix, is_rewritten):
+    spec = fsspec.filesystem("pactfs")
+    with spec.transaction:
+        pandas.DataFrame(NEW).to_parquet(f"pactfs://{path}{suffix}")
+        dataset = pyarrow.dataset.dataset(path + suffix, filesystem=spec)
+        dataset.to_table()
+        if is_rewritten:
+            pandas.DataFrame(OLD).to_parquet(f"pactfs://{path}{suffix}")
+    with pytest.raises(errors.Conflict) if is_rewritten else contextlib.nullcontext():
+        assert dataset.to_table().to_pydict() == NEW

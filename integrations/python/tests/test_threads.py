@@ -267,3 +267,12 @@ def test_a_url_on_a_thread_that_a_failed_block_started_is_refused(client, spec, 
     ended.set()
     thread.join(PATIENCE_S)
     assert client.listdir(home) == []
+
+
+def test_a_pool_still_starts_threads_after_a_block_has_failed(spec):
+    with ThreadPoolExecutor(8) as pool:
+        pool.submit(int).result()
+        for _ in range(5):
+            with contextlib.suppress(ZeroDivisionError), spec.transaction:
+                1 / 0
+        assert sorted(pool.map(threading.Barrier(8).wait, [PATIENCE_S] * 8)) == list(range(8))

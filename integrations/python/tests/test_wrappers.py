@@ -62,3 +62,17 @@ def test_simplecaches_transaction_refuses_a_file_that_is_still_open(client, home
     with pytest.raises(errors.Invalid, match="still open"), cache.transaction:
         cache.open(f"{top}a", "wb").write(b"half")
     assert client.listdir(home) == []
+
+
+@pytest.mark.parametrize("fails", [True, False])
+def test_simplecaches_transaction_reads_its_own_writes(client, home, fails):
+    client.put(f"{home}/f", b"old")
+    cache, top = wrap("simplecache", home)
+    with contextlib.suppress(ZeroDivisionError), cache.transaction:
+        for _ in range(3):
+            with cache.open(f"{top}f") as file:
+                cache.pipe(f"{top}f", file.read() + b"+")
+        write(cache, f"{top}g")
+        assert (cache.cat(f"{top}g"), cache.info(f"{top}f")["size"]) == (b"new", 6)
+        1 / (not fails)
+    assert client.read(f"{home}/f") == cache.cat(f"{top}f") == (b"old" if fails else b"old+++")

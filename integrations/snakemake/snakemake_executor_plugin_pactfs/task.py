@@ -186,8 +186,10 @@ class Changes:
 
     def store(self, parking: Path) -> None:
         """`parking` is a folder in which renamed files can wait, since their old and new folders may both be replaced."""
-        self.restore_origins()
-        names = self.names_by_file()
+        names: dict[int, list[Path]] = {}
+        for entry in sorted(self.entries.values(), key=Entry.is_in_place, reverse=True):
+            if stat.S_ISREG(entry.new.st_mode):
+                names.setdefault(entry.new.st_ino, []).append(entry.path)
         files = [self.entries[paths[0]] for paths in names.values()]
         sources = self.find_renamed(files)
         self.check_links_agree(files, sources)
@@ -225,49 +227,10 @@ class Changes:
             if entry.old and not entry.is_merged and not has_stayed and entry.path not in self.spared:
                 yield from leaves_in_snapshot(entry.path)
 
-    def restore_origins(self) -> None:
-        """`cp -a` onto a file gives it the source's version, as a rename would. Only the copy reaches its other names."""
-        vacated = functools.cache(lambda mark: [path for path in self.vacated() if attribute("lower" / path, mark)])
-        # `ln -f` gives one file several old names, and it may have come from any of them.
-        old_names: dict[int, list[Entry]] = {}
-        for entry in self.entries.values():
-            if entry.old and entry.is_copied_up():
-                old_names.setdefault(entry.new.st_ino, []).append(entry)
-        for entry in [entry for names in old_names.values() if not any(map(Entry.is_in_place, names)) for entry in names]:
-            path, has_one_name = entry.path, len(old_names[entry.new.st_ino]) == 1
-            own, marked = attribute("lower" / path, LINKED), attribute("upper" / path, LINKED)
-            if own and marked:
-                marks = (mark for mark in (ALONE, LINKED) if attribute("upper" / path, mark))
-                if marked != own and not (has_one_name and all(other == path for mark in marks for other in vacated(mark))):
-                    sys.exit(
-                        f"pactfs: /{path} has hard links, and the rule may have copied or renamed a file onto it, "
-                        "so the job has changed nothing; use plain `cp`, or rename it outside the rule"
-                    )
-                self.entries[path] = replace(entry, origin=own)
-
-    def names_by_file(self) -> dict[object, list[Path]]:
-        """The snapshot shows each name as a file apart, so `mv` of a folder copies them apart. Here they are joined."""
-        identities: dict[int, object] = {}
-        names: dict[object, list[Path]] = {}
-        for entry in sorted(self.entries.values(), key=Entry.is_in_place, reverse=True):
-            if stat.S_ISREG(entry.new.st_mode):
-                folder = self.moved_with(entry)
-                identity = identities.setdefault(entry.new.st_ino, (folder, entry.origin) if folder else entry.new.st_ino)
-                names.setdefault(identity, []).append(entry.path)
-                first = self.entries[names[identity][0]]
-                if first.new.st_ino != entry.new.st_ino and not filecmp.cmp("upper" / first.path, "upper" / entry.path, False):
-                    sys.exit(f"pactfs: the rule moved /{entry.path} and changed one of its hard links, so it has changed nothing")
-        return names
-
-    def moved_with(self, file: Entry) -> Path | None:
-        """The outermost folder whose move has brought the file along."""
-        source = self.moved_from(file.path.parent) if file.origin and not file.is_copied_up() else None
-        if not source or not os.path.lexists(old := "lower" / source / file.path.name) or attribute(old, VERSION) != file.origin:
-            return None
-        folder = file.path.parent
-        while folder.name == source.name and self.moved_from(folder.parent) == source.parent:
-            folder, source = folder.parent, source.parent
-        return folder
+    def came_with_its_folder(self, file: Entry) -> bool:
+        if not (source := self.moved_from(file.path.parent)):
+            return False
+        return os.path.lexists(old := "lower" / source / file.path.name) and attribute(old, VERSION) == file.origin
 
     def moved_from(self, folder: Path) -> Path | None:
         if origin := attribute("upper" / folder, "user.pactfs.path"):
@@ -285,19 +248,19 @@ class Changes:
             version = attribute("lower" / path, VERSION)
             if version in renamed or not (path in self.entries and self.entries[path].is_in_place()):
                 vacated.setdefault(version, []).append(path)
+        linked = {attribute("lower" / path, LINKED) for path in (self.vacated() if renamed else [])} - {None}
         sources = {}
         for file in filter(lambda file: vacated.get(file.origin), strays):
             source = vacated[file.origin].pop()
             found = current(source) or clash(source)
             if not file.is_copied_up():
                 # A copy shares nothing with the old file's other names, and is its maker's, who may give it any mode.
-                is_carried = self.moved_with(file) and ("lower" / source).lstat().st_mode == file.new.st_mode
+                is_carried = self.came_with_its_folder(file) and ("lower" / source).lstat().st_mode == file.new.st_mode
                 is_renamed = found["links"] == 1 and (found["owner"] == submitter() or is_carried)
-            elif attribute("upper" / file.path, LINKED):
-                is_renamed = found["links"] == 1 or not attribute("upper" / file.path, ALONE)
             else:
-                # A worker before release 0.6.0 gives no such marks.
-                is_renamed = found["links"] == 1 or not file.old
+                # `cp -a` onto an old file looks like a rename, unless no other file can have been its target.
+                is_no_copy = linked == {file.origin} and not attribute("upper" / file.path, ALONE)
+                is_renamed = found["links"] == 1 or not file.old or is_no_copy
             if is_renamed:
                 sources[file.path] = source
             else:

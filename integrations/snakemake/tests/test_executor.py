@@ -573,7 +573,8 @@ def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
     assert ((workflow / "mine").read_text(), workflow.stat("mine")["links"]) == ("raw", 1)
 
 
-@pytest.mark.parametrize("link", ["old/b", pytest.param("outside", marks=open_bug("snakemake-moved-folder-splits-hard-links"))])
+@open_bug("snakemake-moved-folder-splits-hard-links")
+@pytest.mark.parametrize("link", ["old/b", "outside"])
 def test_a_moved_folder_keeps_its_hard_links(workflow, link):
     workflow.write('rule move:\n    output: touch("out")\n    shell: "mv old new"\n')
     (workflow / "old").mkdir()
@@ -610,35 +611,49 @@ def test_a_file_that_is_renamed_to_a_vacated_name_and_changed_keeps_its_group(wo
     assert [workflow.stat(name)["group"] for name in ("prev", "cur")] == ["lab", "patients"]
 
 
-def run_beside_hard_links(workflow, steps, code=0):
-    """`a` and `a2` are one file, as are `b` and `b2`. `c` has one name."""
-    workflow.write(f'rule change:\n    output: touch("out")\n    shell: "{steps}"\n')
-    for name in "abc":
-        (workflow / name).write_text(name)
-    for name in "ab":
-        os.link(workflow / name, workflow / f"{name}2")
-    return workflow.run(code=code)
-
-
 @pytest.mark.parametrize(
-    ("steps", "text"),
+    "steps",
     [
-        ("mv a c; printf + >> c", "a+"),
-        ("cp -a c a", "c"),
-        ("cp -a b a", "b"),
-        ("cp -a c a; rm c", "c"),
-        ("mv c a", "a"),
-        ("ln -f b a", "a"),
-        ("ln -f a b; printf + >> b", "a+"),
-        ("rm a; cp -a b a", "a"),
-        pytest.param("printf + >> a; rm a", "a+", marks=open_bug("snakemake-write-by-a-removed-link-is-lost")),
+        "mv a c; printf + >> c",
+        "cp -a c a",
+        "cp -a b a",
+        "cp -a c a; rm c",
+        "cp -a b a; rm b",
+        "cp -a b c; rm b",
+        "cp -a b a; rm d/x",
+        "cp -a b c; mv c a",
+        "cp -a b a; rm b; mv a c",
+        "mv c a",
+        "ln -f b a",
+        "ln -f a b; printf + >> b",
+        "rm a; cp -a b a",
+        "mv d e; cp -a e/y t; mv t e/y",
+        pytest.param("mv b a", marks=open_bug("snakemake-rename-onto-a-file-splits-hard-links")),
+        pytest.param("printf + >> a; rm a", marks=open_bug("snakemake-write-by-a-removed-link-is-lost")),
     ],
 )
-def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, steps, text):
-    run_beside_hard_links(workflow, steps)
-    assert (workflow / "a2").read_text() == text
+def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, tmp_path, steps):
+    def files_in(top):
+        paths = sorted(path for path in top.rglob("*") if path.is_file())
+        return [(path.relative_to(top), path.read_text(), [it.name for it in paths if it.samefile(path)]) for path in paths]
+
+    for top in workflow / "files", tmp_path:
+        (top / "d").mkdir(parents=True)
+        for name, *links in ["a", "a2"], ["b", "b2"], ["c"], ["d/x", "d/y"]:
+            (top / name).write_text(name)
+            for link in links:
+                os.link(top / name, top / link)
+    workflow.write(f'rule change:\n    output: touch("out")\n    shell: "cd files; {steps}"\n')
+    workflow.run()
+    subprocess.run(["bash", "-ec", steps], cwd=tmp_path, check=True)
+    assert files_in(workflow / "files") == files_in(tmp_path)
 
 
-def test_a_job_fails_if_it_cannot_tell_which_hard_linked_file_was_changed(workflow):
-    assert "hard links" in run_beside_hard_links(workflow, "cp -a b a; rm b", code=1)
-    assert [(workflow / name).read_text() for name in ("a", "a2", "b")] == ["a", "a", "b"]
+@pytest.mark.parametrize("name", ["x", "y"])
+def test_a_hard_link_in_a_moved_folder_can_be_made_private(workflow, name):
+    workflow.write(f'rule move:\n    output: touch("out")\n    shell: "mv d e; chmod 600 e/{name}"\n')
+    (workflow / "d").mkdir()
+    (workflow / "d/x").write_text("reads")
+    os.link(workflow / "d/x", workflow / "d/y")
+    workflow.run()
+    assert workflow.stat(f"e/{name}")["mode"] == 0o600

@@ -45,9 +45,9 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   private MountedPath output;
   private final MountedPath staging;
   private final boolean overwritesPartitions;
+  private final TreeSet<String> overwritten = new TreeSet<>();
 
   // Only the driver has these.
-  private final transient Set<String> overwritten = new TreeSet<>();
   private final transient boolean isNew;
   private final transient Optional<NewPartitions> newPartitions = NewPartitions.ofRunningCommand();
   private final transient Optional<StaticPartition> partition = StaticPartition.beingOverwritten();
@@ -71,7 +71,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   /** Spark calls this before the job starts, for what it overwrites. */
   @Override
   public boolean deleteWithJob(FileSystem files, Path path, boolean recursive) {
-    MountedPath name = output.nameOnSameMount(path);
+    MountedPath name = output.nameOnSameMount(path, overwritten);
     overwritten.add(name.inPactfs());
     // If the output is a link, a folder takes its place.
     if (MountedPath.of(path).equals(Optional.of(output))) {
@@ -108,7 +108,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public String newTaskTempFileAbsPath(TaskAttemptContext attempt, String folder, FileNameSpec name) {
-    return stage(attempt, output.nameOnSameMount(new Path(folder)), null, name);
+    return stage(attempt, output.nameOnSameMount(new Path(folder), overwritten), null, name);
   }
 
   private String stage(TaskAttemptContext attempt, MountedPath folder, String partition, FileNameSpec name) {
@@ -179,7 +179,10 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     if (adding.isPresent()) {
       try (Batch batch = new Batch(job.getConfiguration())) {
         adding.get().add(written);
-        batch.transact(List.of(Request.removeIfPresent(notice)));
+        // Through the mount if it can be, since one with --max-age would go on showing it.
+        if (!output.resolve(NewPartitions.NOTICE_PREFIX + jobId).local().toFile().delete()) {
+          batch.transact(List.of(Request.removeIfPresent(notice)));
+        }
       } catch (Exception error) {
         throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);
       }
@@ -188,13 +191,8 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   /** Where a folder's files go: through its links, unless the commit removes those. */
   private String placeOf(String folder) {
-    for (java.nio.file.Path above = java.nio.file.Path.of(folder); above != null; above = above.getParent()) {
-      if (overwritten.contains(above.toString())) {
-        return folder;
-      }
-    }
-    String local = new MountedPath(output.mount(), output.top(), folder).local().toString();
-    return output.onSameMount(new Path("file", null, local)).inPactfs();
+    MountedPath name = new MountedPath(output.mount(), output.top(), folder);
+    return name.isWithin(overwritten) ? folder : output.onSameMount(new Path("file", null, name.local().toString())).inPactfs();
   }
 
   /** A commit whose outcome is unknown either came before this, or conflicts with it. */

@@ -8,9 +8,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A path in pactfs, with the folder on which the driver and every executor have pactfs mounted. {@code top} is the
@@ -76,10 +79,43 @@ record MountedPath(String mount, String top, String inPactfs) implements Seriali
         () -> new IllegalArgumentException(other + " is not below " + mount + ", so it cannot join the commit"));
   }
 
-  /** As {@link #onSameMount}, but a last name that is a link in pactfs stands for itself, as it does for a removal. */
-  MountedPath nameOnSameMount(org.apache.hadoop.fs.Path other) {
-    return Optional.ofNullable(other.getParent()).flatMap(MountedPath::of).filter(parent -> parent.mount.equals(mount))
+  /**
+   * As {@link #onSameMount}, but a last name that is a link in pactfs stands for itself, as it does for a removal. So
+   * does any link that is to be {@code removed}.
+   */
+  MountedPath nameOnSameMount(org.apache.hadoop.fs.Path other, Set<String> removed) {
+    return Optional.ofNullable(other.getParent()).map(org.apache.hadoop.fs.Path::toUri)
+        .filter(parent -> "file".equals(parent.getScheme()))
+        .flatMap(parent -> at(throughLastingLinks(Path.of(parent.getPath()), removed, LINKS_MAX)))
         .map(parent -> parent.resolve(other.getName())).orElseGet(() -> onSameMount(other));
+  }
+
+  private Path throughLastingLinks(Path path, Set<String> removed, int linksLeft) {
+    if (path.getParent() == null) {
+      return path;
+    }
+    Path name = throughLastingLinks(path.getParent(), removed, linksLeft).resolve(path.getFileName()).normalize();
+    if (at(name).filter(it -> it.isWithin(removed)).isPresent()) {
+      return name;
+    }
+    if (linksLeft == 0) {
+      throw new IllegalArgumentException(path + " has too many levels of links");
+    }
+    try {
+      return throughLastingLinks(name.resolveSibling(Files.readSymbolicLink(name)), removed, linksLeft - 1);
+    } catch (IOException noLink) {
+      return name;
+    }
+  }
+
+  private Optional<MountedPath> at(Path local) {
+    return Optional.of(local).filter(it -> it.startsWith(mount))
+        .map(it -> new MountedPath(mount, top, top).resolve(Path.of(mount).relativize(it).toString()));
+  }
+
+  /** Whether this is one of those paths in pactfs, or below one. */
+  boolean isWithin(Set<String> paths) {
+    return Stream.iterate(Path.of(inPactfs), Objects::nonNull, Path::getParent).map(Path::toString).anyMatch(paths::contains);
   }
 
   MountedPath resolve(String below) {

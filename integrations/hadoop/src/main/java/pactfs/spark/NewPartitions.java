@@ -67,13 +67,25 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   static void await(MountedPath table) {
     long began = System.nanoTime();
     for (String notice : noticesIn(table.local())) {
-      while (table.resolve(notice).exists()) {
+      while (isStillThere(table.resolve(notice))) {
         if (System.nanoTime() - began > WAIT_MAX.toNanos()) {
           throw new IllegalStateException("the catalog may lack partitions that a job has committed. If its driver has"
               + " ended, run REPAIR TABLE, and then remove " + table.resolve(notice).local());
         }
         LockSupport.parkNanos(LOOK_GAP.toNanos());
       }
+    }
+  }
+
+  /** A mount with {@code --max-age} may answer a stat from memory, but asks the cluster at every open. */
+  private static boolean isStillThere(MountedPath notice) {
+    try {
+      Files.newByteChannel(notice.local()).close();
+      return true;
+    } catch (NoSuchFileException gone) {
+      return false;
+    } catch (IOException unreadable) {
+      return notice.exists();
     }
   }
 
