@@ -100,6 +100,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [coded-block-called-corrupt-while-holders-are-down](coded-block-called-corrupt-while-holders-are-down.md) | A coded block was called corrupt while its holders were down |
 | [coded-input-outage-reruns-task](coded-input-outage-reruns-task.md) | A task did not wait for the holders of a coded block |
 | [coded-input-outage-with-rot-reruns-task](coded-input-outage-with-rot-reruns-task.md) | A task did not wait if four holders of a coded block were down and a fifth fragment was rotten |
+| [cold-coordinator-makes-blocks](cold-coordinator-makes-blocks.md) | A cold coordinator made blocks on older rows |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
 | [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command could crash while it detached a thread |
@@ -164,6 +165,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
 | [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalled on a file that only a snapshot held, and did not name it |
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
+| [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
 | [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
@@ -433,6 +435,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
+| [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |
 | [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
 | [new-mode-leaves-job-up-to-date](new-mode-leaves-job-up-to-date.md) | A job stayed up to date when a file that it had archived got another mode |
@@ -584,7 +587,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
-| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up |
+| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up (open) |
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
@@ -637,7 +640,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs |
 | [rollback-reruns-scripts-and-reuses-their-ids](rollback-reruns-scripts-and-reuses-their-ids.md) | After an accepted rollback a script ran again, and an id was given out twice |
+| [rollback-revives-a-nodes-key](rollback-revives-a-nodes-key.md) | A rollback that is accepted early revives revoked keys (open) |
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
+| [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reuses ids (open) |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |

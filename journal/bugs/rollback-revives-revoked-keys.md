@@ -4,10 +4,12 @@
 
 **Cause.** The datanodes' lists were heeded only [during `admin restore`](restore-revives-revoked-keys.md).
 
-**Fix.** A namenode refuses a user's key as soon as two datanodes, in their first polls of it, say that it is revoked. Accepting the rollback commits those revocations, and those of nodes.
+**Fix.** While a rollback is pending, a namenode refuses every key of a user whom two datanodes, in their first polls of it, call revoked. It tells no other node. Accepting the rollback commits those revocations, and those of nodes.
 
-**Test.** `a_rollback_revives_no_revoked_key`.
+**Tried.** At first the datanodes were heeded at every start, so two stolen keys could revoke users. And only the older key was refused, so a newer one had the older one's groups.
 
-**Cost.** Two stolen datanodes' keys can revoke users when a namenode starts. A user's key can read until those polls arrive, within about 2 s, and a node's works until the rollback is accepted.
+**Test.** `a_rollback_revives_no_revoked_key`, `datanodes_revoke_nobody_unless_an_administrator_accepts_a_rollback`.
+
+**Cost.** A false alarm from two stolen datanodes' keys, which stops all writes anyway, can also stop users' reads while it lasts. A user's key can read until those polls arrive, within about 2 s, and a node's works until the rollback is accepted.
 
 **Found by.** An independent test of the operator's tools.

@@ -54,7 +54,7 @@ impl Compactor {
             host.sleep(gap).await;
             let is_busy = self.context.coordinator.sequencing_time() - sequenced > gap.mul_f64(BUSY_SHARE);
             let began = host.now();
-            if (is_impatient || !is_busy) && self.rollbacks.rollback().is_none() {
+            if (is_impatient || !is_busy) && !self.rollbacks.may_rows_be_old() {
                 self.compact_queued(if is_impatient { Position::NEWEST } else { before_the_gap }, is_impatient).await;
             }
             if is_impatient {

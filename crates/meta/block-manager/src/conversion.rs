@@ -78,7 +78,7 @@ impl Converter {
                 }
                 impasse => impasse.is_some(),
             });
-            if !blocks.is_empty() && self.rollbacks.rollback().is_none() {
+            if !blocks.is_empty() && !self.rollbacks.may_rows_be_old() {
                 let make_way = |lister: &FragmentLister, draft: &mut _| {
                     blocks.into_iter().for_each(|id| lister.make_way(draft, id))
                 };
@@ -113,7 +113,7 @@ impl Converter {
             let (queue, now_s) =
                 (self.context.view().uncoded_blocks(cursor.after), self.context.host.wall_clock().as_secs());
             let mut due = Vec::from_iter(queue.take_while(|&(due_s, _)| due_s <= now_s).take(page));
-            if !due.is_empty() && (self.obstacle().is_some() || self.rollbacks.rollback().is_some()) {
+            if !due.is_empty() && (self.obstacle().is_some() || self.rollbacks.may_rows_be_old()) {
                 due.clear();
             }
             let round_ended = cursor.step(&due, page, |nth| {

@@ -53,6 +53,10 @@ impl RollbackRow {
     }
 }
 
+pub fn is_rollback_pending(view: ReadView) -> bool {
+    RollbackRow::read(view).pending.is_some()
+}
+
 /// Call this in the first batch of a reign that follows a break, at which commits may have been lost.
 pub fn record_break(draft: &mut Draft, inherited: Position) {
     takeovers::record_break(draft, RollbackRow::read(draft.view()).generation, inherited);
@@ -94,7 +98,9 @@ fn advice(view: ReadView, rollback: Rollback) -> String {
 /// Whether those that report can speak for the silent: these are no more than half, or are all in one place that is down.
 fn are_enough_witnesses<'a>(datanodes: impl Iterator<Item = &'a Datanode> + Clone) -> bool {
     let counted = datanodes.clone().filter(|it| !it.row.written_off);
-    let (heard, silent): (Vec<_>, Vec<_>) = counted.partition(|it| it.presence == Presence::Reporting);
+    let (heard, mut silent): (Vec<_>, Vec<_>) = counted.partition(|it| it.presence == Presence::Reporting);
+    // These are given no new blocks, and may have been switched off for good.
+    silent.retain(|it| !it.row.draining);
     let is_one_outage = |place: fn(&Datanode) -> u64| {
         let down = place(silent[0]);
         silent.iter().all(|it| place(it) == down) && heard.iter().all(|it| place(it) != down)
@@ -236,6 +242,11 @@ impl RollbackGuard {
         if is_pending {
             self.count_unnamed(stored);
         }
+    }
+
+    /// No block may be made meanwhile: newer rows that are put back would take it for the sign of a rollback.
+    pub fn may_rows_be_old(&self) -> bool {
+        self.is_cold() || self.rollback().is_some()
     }
 
     pub fn is_cold(&self) -> bool {

@@ -228,6 +228,16 @@ impl DiskReserve {
 
     /// Callers that wait together share one measurement.
     pub async fn measure(&self, leadership: &Leadership) {
+        // Writes may be waiting for this, so it does not wait for one that is known to be silent.
+        self.measure_among(leadership, |name| leadership.hears(name)).await;
+    }
+
+    /// Call this before a reign serves, since only a coordinator keeps its figures up to date.
+    pub async fn measure_members(&self, leadership: &Leadership) {
+        self.measure_among(leadership, |name| leadership.hears(name) && leadership.members().contains(&name)).await;
+    }
+
+    async fn measure_among(&self, leadership: &Leadership, is_asked: impl Fn(NodeName) -> bool) {
         let asked_at = self.host.now();
         let mut measured = self.measured.lock().await;
         if measured.began > asked_at {
@@ -238,8 +248,7 @@ impl DiskReserve {
         let mut others = leadership.namenodes().addresses();
         others.retain(|other| other.name != self.me);
         let ask = async |other @ NamenodeAddress { name, .. }: &NamenodeAddress| {
-            // Writes may be waiting for this, so it does not wait for one that is known to be silent.
-            if !leadership.hears(*name) {
+            if !is_asked(*name) {
                 return (*name, None);
             }
             let answer = self.namenodes.ask(other, &Request::Room, MEASURE_EVERY).await;

@@ -4,16 +4,17 @@
 //! that a failover could still abort.
 //!
 //! A restored store lacks what was revoked after its backup. Until that restore is finished, the datanodes' lists count too.
-//! The same holds after a rollback, or a restore that was given up, for what two datanodes agree on.
+//! In a rollback, what two datanodes agree on is revoked only when an administrator accepts it. Until then this namenode
+//! turns those users away, but tells no other node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_namespace::ReadView;
 use pactfs_net::RevocationList;
 use pactfs_store::Store;
 use pactfs_types::accounts::{Revocations, check_account_name};
-use pactfs_types::{Identity, KeyGeneration, NodeName, Role};
-use parking_lot::Mutex;
+use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role};
+use parking_lot::{Mutex, RwLock};
 
 use crate::registry;
 
@@ -26,12 +27,22 @@ pub(crate) struct StoredRevocations {
     recorded: Mutex<Revocations>,
     /// What each datanode knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
     unrecorded: Mutex<BTreeMap<String, Revocations>>,
+    /// The users whom accepting the pending rollback would revoke.
+    suspended: RwLock<BTreeSet<String>>,
 }
 
 impl StoredRevocations {
     pub fn new(list: RevocationList, store: Store) -> Self {
-        let (merged_up_to, remembered, recorded, unrecorded) = Default::default();
-        Self { list, store, merged_up_to, remembered, recorded, unrecorded }
+        let (merged_up_to, remembered, recorded, unrecorded, suspended) = Default::default();
+        Self { list, store, merged_up_to, remembered, recorded, unrecorded, suspended }
+    }
+
+    /// A suspended user's newer key is refused too, since the older rows would give it the groups of the one before.
+    pub fn check(&self, holder: &Identity) -> Result<(), Error> {
+        if holder.role == Role::User && self.suspended.read().contains(&holder.name) {
+            return Err(Error::revoked(&holder.name));
+        }
+        self.list.check(holder)
     }
 
     pub fn hear_datanode(&self, name: &str, remembered: Revocations) {
@@ -89,10 +100,8 @@ impl StoredRevocations {
         if self.is_restoring() {
             self.list.merge(self.remembered());
         }
-        let users = self.unrecorded().users;
-        if !users.is_empty() {
-            self.list.merge(Revocations { users, ..Revocations::default() });
-        }
+        let is_rolled_back = pactfs_block_manager::is_rollback_pending(ReadView::newest(&self.store));
+        let suspended = if is_rolled_back { self.unrecorded().users.into_keys().collect() } else { BTreeSet::new() };
         let mut merged_up_to = self.merged_up_to.lock();
         let last = Some(registry::last_generation(ReadView::newest(&self.store)));
         if *merged_up_to != last {
@@ -103,5 +112,6 @@ impl StoredRevocations {
             self.list.merge(stored);
             *merged_up_to = last;
         }
+        *self.suspended.write() = suspended;
     }
 }

@@ -91,6 +91,7 @@ impl Coordinator {
             sessions.add(id, row, Some(inheritance.clone()));
         }
 
+        reserve.measure_members(&leadership).await;
         let took_over = host.now();
         let setup = pactfs_block_manager::Setup {
             store: store.clone(),

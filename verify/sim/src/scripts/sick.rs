@@ -194,6 +194,18 @@ fn an_evicted_namenode_with_a_full_disk_lends_no_room() {
 }
 
 #[test]
+fn a_new_coordinator_lends_no_room_before_it_has_measured_any() {
+    play_adjusted(24, with_default_timeouts, |world| async move {
+        let client = world.client(Role::User);
+        longest_write(&world, &client, 3 * SECOND).await;
+        world.all(Role::Namenode).for_each(|it| it.disk().set_nearly_full(true));
+        world.host.sleep(4 * SECOND).await;
+        replace_coordinator(&world);
+        assert!(client.mkdir(&path("/more")).await.unwrap_err().is_namenodes_full());
+    });
+}
+
+#[test]
 fn a_silent_namenode_delays_no_write_once_the_others_have_room_again() {
     play_adjusted(8, with_default_timeouts, |world| async move {
         let client = world.client(Role::User);

@@ -229,10 +229,38 @@ fn a_cold_start_goes_on_without_the_datanodes_that_are_forgotten() {
 }
 
 #[test]
+fn a_cold_start_goes_on_without_the_datanodes_that_are_drained() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 7, ..small() });
+    cluster.sh("echo data | pactfs put - /f; for n in 1 2 3 4; do pactfs --timeout 5m admin drain dn$n; done");
+    cluster.down().unwrap();
+    for name in ["arb1", "arb2", "nn1", "nn2", "nn3", "dn5", "dn6", "dn7"] {
+        cluster.start(name).unwrap();
+    }
+    assert_eq!(cluster.sh("pactfs --timeout 1m mkdir /afterwards; pactfs cat /f"), "data\n");
+}
+
+#[test]
+fn datanodes_revoke_nobody_unless_an_administrator_accepts_a_rollback() {
+    let cluster = with_genome();
+    cluster.add_user("ada", "lab");
+    cluster.down().unwrap();
+    cluster.sh("mkdir before; cp -a cluster/nn? cluster/dn? before");
+    cluster.up().unwrap();
+    cluster.sh("pactfs user revoke ada");
+    let saved = "for n in 1 2; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
+    eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
+    cluster.down().unwrap();
+    cluster.sh("for n in 1 2; do cp cluster/dn$n/revoked-keys before/dn$n; done");
+    cluster.sh("rm -r cluster/nn? cluster/dn?; mv before/* cluster");
+    cluster.up().unwrap();
+    cluster.sh("for n in $(seq 20); do pactfs --cluster ada.toml ls / || exit 1; sleep 0.2; done");
+}
+
+#[test]
 fn a_rollback_revives_no_revoked_key() {
     let cluster = backed_up();
     cluster.add_user("ada", "lab");
-    cluster.sh("pactfs node revoke dn4; pactfs user revoke ada");
+    cluster.sh("pactfs node revoke dn4; pactfs user revoke ada; pactfs user add ada --group guests --out new.toml");
     let saved = "for n in 1 2 3; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
     eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
     cluster.down().unwrap();
@@ -240,6 +268,7 @@ fn a_rollback_revives_no_revoked_key() {
     start_all_but(&cluster, &["dn4"]);
     await_advice(&cluster, ROLLED_BACK);
     eventually("it is refused", || cluster.try_sh("pactfs --cluster ada.toml ls /").stderr.contains("revoked"));
+    cluster.try_sh("pactfs --cluster new.toml ls /").failed(1, "revoked");
     cluster.sh("pactfs admin accept-rollback --yes; pactfs user list | grep 'ada *revoked'");
     cluster.try_sh(": > cluster/logs/dn4.log; pactfs cluster start --dir cluster dn4");
     eventually("dn4 is refused", || cluster.try_sh("grep 'been revoked' cluster/logs/dn4.log").code == Some(0));

@@ -57,7 +57,7 @@ impl NamenodeState {
         let (roster, list) = (&self.config.replica.roster, self.replica.namenodes().list());
         let namenodes = list.namenodes.iter().map(|it| Identity::new(Role::Namenode, &it.name));
         let peers = namenodes.chain(roster.arbiters.iter().map(|it| Identity::new(Role::Arbiter, &it.name)));
-        for Identity { name, role, .. } in peers.filter(|peer| self.revocations.list.check(peer).is_err()) {
+        for Identity { name, role, .. } in peers.filter(|peer| self.revocations.check(peer).is_err()) {
             advice.retain(|sentence| !sentence.starts_with(&format!("{name} ")));
             let (remove, add) = if role == Role::Namenode { ("retire", "join") } else { ("remove", "add") };
             advice.push(format!("{name} is revoked: replace it, with `pactfs node {remove}` and `pactfs node {add}`."));

@@ -237,7 +237,7 @@ impl NamenodeState {
     }
 
     async fn answer(&self, call: Call<protocol::CoordinatorProtocol>, lane: ArrivalLane) -> Result<Response, Refusal> {
-        match self.revocations.list.check(&call.peer) {
+        match self.revocations.check(&call.peer) {
             // It may still find the coordinator, to be told there why it is refused.
             Err(_) if matches!(call.request, Request::AwaitReign { .. }) => {}
             Err(revoked) => return Err(revoked.into()),

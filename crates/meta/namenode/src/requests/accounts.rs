@@ -5,7 +5,6 @@
 //! rights after it. A change that only adds groups ends nothing: renewals tell clients to move to a new session.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::accounts::{Account, AccountChange, Request, Response, Revocations, check_account_name};
@@ -16,8 +15,6 @@ use crate::coordinator::Coordinator;
 use crate::registry;
 use crate::rights::{check_group_count, require_admin, require_registry, rights_of};
 use crate::sessions::Session;
-
-const UNRECORDED_LOOK_GAP: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     pub(super) async fn serve_accounts(
@@ -51,18 +48,6 @@ impl Coordinator {
         self.revocations.catch_up();
         aborted.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         Ok(response)
-    }
-
-    /// Records the users whom a history that was left has revoked, so that `user add` issues a key which the datanodes take.
-    /// A node's revocation cannot be undone, so those wait until an administrator accepts the rollback.
-    pub(crate) async fn record_revocations_forever(self: Arc<Self>) {
-        loop {
-            self.host.sleep(UNRECORDED_LOOK_GAP).await;
-            let users = self.revocations.unrecorded().users;
-            if !users.is_empty() && self.check_no_rollback().is_ok() {
-                _ = self.record_revocations(Revocations { users, ..Revocations::default() }).await;
-            }
-        }
     }
 
     pub(super) async fn record_revocations_of_rollback(self: &Arc<Self>) -> Result<(), Refusal> {

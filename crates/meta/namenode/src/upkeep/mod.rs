@@ -38,7 +38,6 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().serve_schedules_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
-            self.host.spawn(self.clone().record_revocations_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),
             self.host.spawn(self.clone().make_room_forever()),
         ]
