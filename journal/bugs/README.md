@@ -342,6 +342,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
 | [last-blocks-are-deleted-after-a-rollback](last-blocks-are-deleted-after-a-rollback.md) | A rollback that no running datanode can tell of raises no alarm (open) |
 | [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent |
+| [last-copy-goes-beside-crowded-fragments](last-copy-goes-beside-crowded-fragments.md) | The last copy went while two fragments shared a machine |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
@@ -430,6 +431,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [moved-link-is-forgotten](moved-link-is-forgotten.md) | A writer lost a link that it had made, if that link's folder had moved |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
+| [namenodes-shed-and-stay-full](namenodes-shed-and-stay-full.md) | Namenodes shed a snapshot and stayed full |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
 | [names-send-escapes-to-terminals](names-send-escapes-to-terminals.md) | `ls` and `snapshot list` sent other users' escapes to the terminal |
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
@@ -536,6 +538,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
+| [readers-copy-codes-a-file-that-has-no-policy](readers-copy-codes-a-file-that-has-no-policy.md) | A reader's copy got a file coded after its owner had dropped the policy |
 | [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decoded somebody else's coded file |
 | [readers-mapping-keeps-an-idle-lease](readers-mapping-keeps-an-idle-lease.md) | A reader's mapping kept an idle writer's lease |
 | [reads-of-many-jobs-fill-the-scheduler](reads-of-many-jobs-fill-the-scheduler.md) | The reads of one user's jobs added up in the scheduler as they ended |
@@ -617,6 +620,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-data-shows-own-folder-times](resumed-data-shows-own-folder-times.md) | After `job resume`, `data` shows the times and counts of links that the job's writes have left |
 | [resumed-data-shows-own-touch](resumed-data-shows-own-touch.md) | After `job resume`, `data` showed the job's own `touch` and `chmod` |
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
+| [resumed-decoding-destroys-a-block-with-unnoticed-rot](resumed-decoding-destroys-a-block-with-unnoticed-rot.md) | Resumed decoding destroyed a block whose copy had rotted unnoticed |
 | [resumed-dependent-enters-closed-queue](resumed-dependent-enters-closed-queue.md) | A resumed dependent entered a closed queue |
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
@@ -663,6 +667,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [scattered-file-cannot-be-copied](scattered-file-cannot-be-copied.md) | A file of very many scattered pieces could not be copied |
 | [scattered-file-cannot-be-truncated](scattered-file-cannot-be-truncated.md) | A file of very many scattered pieces could not be emptied in one step |
 | [scattered-rot-erases-filesystem](scattered-rot-erases-filesystem.md) | Rot that nobody looked for gathered on all three namenodes, which then erased themselves |
+| [schedule-set-again-makes-no-snapshot](schedule-set-again-makes-no-snapshot.md) | Setting the schedule that `init` had made gave no snapshot |
 | [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
@@ -820,6 +825,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |
 | [unended-transaction-swallows-later-writes](unended-transaction-swallows-later-writes.md) | An fsspec transaction that is never ended swallows later writes (open) |
 | [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
+| [uneven-machines-cannot-code](uneven-machines-cannot-code.md) | Fifteen datanodes on twelve machines leave blocks uncoded (open) |
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
 | [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |

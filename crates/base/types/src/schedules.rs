@@ -39,11 +39,13 @@ pub struct Cadence {
 impl Schedules {
     /// What a deployed cluster begins with. An empty filesystem needs no snapshot, so the first is due in an hour.
     pub fn hourly(now_ms: u64) -> Self {
-        let schedule = Schedule { cadence: Cadence { every_ms: 3600 * 1000, keep: 24 }, served_ms: now_ms };
+        // An odd time is no multiple of the period, which tells this schedule from one that was set.
+        let schedule = Schedule { cadence: Cadence { every_ms: 3600 * 1000, keep: 24 }, served_ms: now_ms | 1 };
         Self { by_name: [("hourly".to_owned(), schedule)].into(), shed_ms: None }
     }
 
-    /// A schedule that is new, or has a new period, is due at once.
+    /// A schedule that is new, has a new period, or is the [first](Self::hourly), is due at once. Setting one again is not
+    /// enough, since each snapshot costs the oldest.
     pub fn set(&mut self, name: &str, cadence: Cadence) -> Result<()> {
         check_name(name)?;
         if name.len() > SCHEDULE_NAME_BYTES_MAX || name.starts_with('.') {
@@ -61,7 +63,7 @@ impl Schedules {
             )));
         }
         let same_period = self.by_name.get(name).filter(|old| old.cadence.every_ms == cadence.every_ms);
-        let served_ms = same_period.map_or(0, |old| old.served_ms);
+        let served_ms = same_period.filter(|old| old.is_on_multiples()).map_or(0, |old| old.served_ms);
         self.by_name.insert(name.to_owned(), Schedule { cadence, served_ms });
         Ok(())
     }
@@ -71,6 +73,11 @@ impl Schedule {
     /// Whether it has been set, and has made no snapshot since.
     pub fn awaits_first(&self) -> bool {
         self.served_ms == 0
+    }
+
+    /// Whether its periods count from 1970. The first of those is recorded as beginning at 1.
+    fn is_on_multiples(&self) -> bool {
+        self.served_ms == 1 || self.served_ms.is_multiple_of(self.cadence.every_ms)
     }
 
     /// A clock that has jumped, either way and however far, makes one snapshot due.
@@ -94,6 +101,20 @@ pub fn scheduled_name(schedule: &str, now_ms: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn setting_the_first_schedule_makes_it_due_but_setting_it_again_does_not() {
+        for now_ms in [7_200_000, 7_200_001, 7_654_320] {
+            let mut schedules = Schedules::hourly(now_ms);
+            let cadence = schedules.by_name["hourly"].cadence;
+            assert!(!schedules.by_name["hourly"].is_due(now_ms));
+            schedules.set("hourly", cadence).unwrap();
+            assert!(schedules.by_name["hourly"].awaits_first());
+            schedules.by_name.get_mut("hourly").unwrap().serve(now_ms);
+            schedules.set("hourly", cadence).unwrap();
+            assert!(!schedules.by_name["hourly"].is_due(now_ms));
+        }
+    }
 
     #[test]
     fn each_period_gets_one_snapshot_and_so_does_each_jump_of_the_clock() {

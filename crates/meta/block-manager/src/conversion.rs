@@ -76,13 +76,10 @@ impl Converter {
                     *self.stuck.lock() = Some(id);
                     false
                 }
-                impasse => impasse.is_some(),
+                impasse => matches!(impasse, Some(Impasse::GiveUpOnceRead(_))),
             });
             if !blocks.is_empty() && !self.rollbacks.may_rows_be_old() {
-                let make_way = |lister: &FragmentLister, draft: &mut _| {
-                    blocks.into_iter().for_each(|id| lister.make_way(draft, id))
-                };
-                _ = self.context.sequence(&self.lister, make_way).await;
+                self.copier.read_to_make_way(blocks);
             }
         }
     }

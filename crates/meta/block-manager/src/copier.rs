@@ -69,6 +69,8 @@ pub struct Copier {
     fetches: Mutex<Fetches>,
     /// Up to a page of the blocks that have lately been found at an [`impasse`].
     placeless: Mutex<BTreeSet<BlockId>>,
+    /// Those of which a copy is being read, so that a fragment can make way.
+    read_to_make_way: Mutex<BTreeSet<BlockId>>,
     /// The certificates of the datanodes that share a process. Any other has one in its own name.
     bearers: Mutex<BTreeMap<NodeName, Bearer>>,
 }
@@ -87,6 +89,7 @@ impl Copier {
             planner: planner.clone(),
             fetches: Mutex::default(),
             placeless: Mutex::default(),
+            read_to_make_way: Mutex::default(),
             bearers: Mutex::default(),
         })
     }
@@ -136,6 +139,21 @@ impl Copier {
 
     pub fn take_placeless(&self) -> BTreeSet<BlockId> {
         std::mem::take(&mut self.placeless.lock())
+    }
+
+    /// Has a copy of each of these blocks read, and forgets the earlier readings that came to nothing.
+    pub fn read_to_make_way(&self, blocks: BTreeSet<BlockId>) {
+        self.read_to_make_way.lock().retain(|&id| self.is_being_fetched(id));
+        for id in blocks {
+            if let Some(block) = self.context.view().block(id) {
+                self.read_to_make_way.lock().insert(id);
+                self.order_reading(self.need_of(id, &block));
+            }
+        }
+    }
+
+    pub fn take_read_to_make_way(&self, id: BlockId) -> bool {
+        self.read_to_make_way.lock().remove(&id)
     }
 
     fn can_do_without_fragments(&self, id: BlockId, block: &Block) -> bool {

@@ -139,6 +139,9 @@ impl Reclaimer {
             let rotten = self.bad_copies.rotten_of(copy.block);
             rotten.into_iter().for_each(|(copy, datanode)| self.discard_corrupt(draft, datanode, copy));
             self.lister.note_whole_copy(draft, copy.block);
+            if self.copier.take_read_to_make_way(copy.block) {
+                self.lister.make_way(draft, copy.block);
+            }
         }
     }
 

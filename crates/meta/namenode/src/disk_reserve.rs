@@ -194,12 +194,13 @@ impl DiskReserve {
         self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
     }
 
-    /// The fewest bytes of rows that must be freed to get out of the reserve. `None` if it has not been reached, if a namenode
+    /// The bytes of rows that must be freed to be sure of leaving the reserve. `None` if it has not been reached, if a namenode
     /// that is silent or no member could bring room, or if no rows would be enough, as when something else has filled the disks.
     pub fn row_bytes_to_free(&self) -> Option<u64> {
         let lacking = self.charged.load(Ordering::Relaxed) - self.charged_max.load(Ordering::Relaxed);
         let is_the_way_out = self.can_free_room.load(Ordering::Relaxed) && !self.may_find_room.load(Ordering::Relaxed);
-        (lacking > 0 && is_the_way_out).then_some((lacking / DISK_BYTES_PER_BYTE) as u64)
+        // A row may take several times its bytes, but only those are sure to come back.
+        (lacking > 0 && is_the_way_out).then_some(lacking as u64)
     }
 
     /// For rows that are written whatever room there is.

@@ -45,9 +45,13 @@ fn fifteen_datanodes_can_code_in_seven_racks_or_six() {
                 |it: &serde_json::Value| it["datanode"].as_str().unwrap()[2..].parse::<u32>().unwrap() % racks;
             let used = Vec::from_iter(block["fragments"].as_array().into_iter().flatten().map(rack_of));
             let is_spread = used.iter().all(|rack| used.iter().filter(|&other| other == rack).count() <= 2);
-            used.len() == 12 && is_spread && block["datanodes"] == serde_json::json!([])
+            let has_copies = block["datanodes"] != serde_json::json!([]);
+            assert!(has_copies || is_spread, "the last copy went too soon: {block}");
+            used.len() == 12 && !has_copies
         };
-        eventually("all are coded and spread", || cluster.json("blocks /f").as_array().unwrap().iter().all(is_settled));
+        eventually("all are coded and spread", || {
+            cluster.json("blocks /f").as_array().unwrap().iter().filter(|it| !is_settled(it)).count() == 0
+        });
         assert!(cluster.cat("/f") == content);
     }
 }
@@ -136,6 +140,34 @@ fn decoding_gives_up_no_fragment_while_four_others_are_corrupt_unnoticed() {
     let free = (1..=15).map(|n| format!("dn{n}")).filter(|name| !holders.contains(name));
     free.for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
     (0..4).for_each(|number| corrupt(&cluster, &holders[number], &content[number * BLOCK_BYTES / 8..][..32]));
+    cluster.sh("pactfs set-coding none /f");
+    await_counts(&cluster, 0, 0);
+    assert!(cluster.cat("/f") == content);
+}
+
+#[test]
+fn decoding_gives_up_no_fragment_for_a_copy_that_is_corrupt_unnoticed() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32, copies: 3 };
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(15), layout, ..small() });
+    let content = random_bytes(BLOCK_BYTES);
+    cluster.sh("pactfs set-coding 8+4 --after 0s /");
+    cluster.put("/f", &content);
+    await_counts(&cluster, 1, 0);
+    let holders = fragment_holders(&cluster);
+    let free = (1..=15).map(|n| format!("dn{n}")).filter(|name| !holders.contains(name));
+    free.for_each(|name| _ = cluster.sh(&format!("pactfs admin drain {name}")));
+    let copies = || cluster.json("blocks /f")[0]["datanodes"].as_array().unwrap().clone();
+    cluster.sh("pactfs set-copies 6 /f; pactfs set-coding none /f");
+    eventually("a copy is made", || !copies().is_empty());
+    cluster.sh("pactfs set-coding 8+4 --after 0s /f");
+    eventually("it rests half way", || cluster.sh("pactfs status || true").contains("cannot finish changing"));
+    let copies = copies();
+    // Eight good fragments are left.
+    for number in 0..4_usize.saturating_sub(copies.len()) {
+        for holder in copies.iter().map(|it| it.as_str().unwrap()).chain([holders[number].as_str()]) {
+            corrupt(&cluster, holder, &content[number * BLOCK_BYTES / 8..][..32]);
+        }
+    }
     cluster.sh("pactfs set-coding none /f");
     await_counts(&cluster, 0, 0);
     assert!(cluster.cat("/f") == content);

@@ -142,6 +142,7 @@ async fn so_do_full_namenodes() {
     await_refusal(cluster);
     await_advice(cluster, "the oldest scheduled snapshots were deleted early");
     assert_eq!([Some("first"), Some("second")].map(|it| made_by(cluster, it).len()), [0, 1]);
+    eventually("writes go on", || cluster.sh("pactfs mkdir /after 2> /dev/null || echo refused").is_empty());
 }
 
 /// The namenodes stay full for three times the coordinator's pause between looks.
@@ -162,6 +163,11 @@ async fn check_namenodes_spare_first(kept_mib: usize, free_mib: u32) {
 #[tokio::test]
 async fn full_namenodes_shed_none_that_keeps_few_rows() {
     check_namenodes_spare_first(0, 28).await;
+}
+
+#[tokio::test]
+async fn full_namenodes_shed_none_that_keeps_less_than_they_lack() {
+    check_namenodes_spare_first(6, 18).await;
 }
 
 #[tokio::test]

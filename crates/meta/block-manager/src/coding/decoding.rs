@@ -3,6 +3,7 @@
 //! No datanode holds two pieces of a block, so twelve fragments may leave no place for a copy, or none in a second rack. One
 //! fragment then gives up its place. The copy that takes it makes the block as safe as it was, and so the next may go.
 //! The first goes only on a proof of all twelve, since four of the others may be corrupt without anybody knowing.
+//! So may a copy be, and each later one goes only when a copy has just been read whole.
 
 use pactfs_namespace::{Block, ListedFragment};
 use pactfs_types::coding::PARITY_FRAGMENTS;
@@ -20,8 +21,8 @@ pub const DECODING_REDUNDANCY: u8 = PARITY_FRAGMENTS;
 
 /// A block that is between its two forms, and has no place for its next piece.
 pub enum Impasse {
-    /// This fragment can make way for a copy.
-    GiveUp(ListedFragment),
+    /// This fragment can make way for a copy, once one of those that the block has is read whole.
+    GiveUpOnceRead(ListedFragment),
     /// The same, for a block that rests on its fragments alone.
     GiveUpOnceProved(ListedFragment),
     AwaitDatanodes,
@@ -58,6 +59,6 @@ pub fn impasse(registry: &DatanodeTable, bad_copies: &BadCopies, id: BlockId, bl
     let best = held
         .filter(|(place, _)| can_spare(place.name))
         .max_by_key(|(place, fragment)| (Distance::from(&sites, place.site), fragment.number));
-    let give_up = if intact.is_empty() { Impasse::GiveUpOnceProved } else { Impasse::GiveUp };
+    let give_up = if intact.is_empty() { Impasse::GiveUpOnceProved } else { Impasse::GiveUpOnceRead };
     Some(best.map_or(Impasse::AwaitDatanodes, |(_, &fragment)| give_up(fragment)))
 }

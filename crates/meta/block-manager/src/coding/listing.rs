@@ -119,9 +119,10 @@ impl FragmentLister {
         impasse(&self.registry.read(), &self.bad_copies, id, &block)
     }
 
-    /// Frees a place for a copy, if the block needs one and can spare a fragment.
+    /// Frees a place for a copy, if the block needs one and can spare a fragment. A copy must have just been found whole.
     pub fn make_way(&self, draft: &mut Draft, id: BlockId) {
-        if let Some((Impasse::GiveUp(fragment), block)) = self.impasse(draft.view(), id).zip(draft.view().block(id))
+        if let Some(Impasse::GiveUpOnceRead(fragment)) = self.impasse(draft.view(), id)
+            && let Some(block) = draft.view().block(id)
             && !self.planner.jobs().is_running(id)
         {
             self.doom_where(draft, id, &block, |name| name == fragment.datanode);

@@ -14,10 +14,10 @@
 //!
 //! - **Whole copies give way to fragments only in the batch that hears of a proof**, of twelve that are still listed, trusted
 //!   and properly spread. If a copy is what keeps them from being spread, that one alone goes, and only if the block still
-//!   survives a rack and a machine.
+//!   survives a rack and two more machines.
 //! - **Fragments give way to copies only in the batch that hears of a copy which was just written or read whole.** Before that, one
-//!   goes only to make way for a copy, and only if the block still survives any three losses, or a rack. If it has no copy yet,
-//!   that too takes a proof.
+//!   goes only to make way for a copy, and only if the block still survives any three losses, or a rack. That too takes a copy
+//!   just read whole, or a proof if it has none.
 //! - **Once a block is proved, a fragment is listed only if it has the sum that was recorded for its number.**
 //! - **A corrupt fragment stays until another of its number has just been written or proved.**
 //!

@@ -24,6 +24,8 @@ pub struct Crowding {
 
 impl Crowding {
     pub const NONE: Self = Self { on_machine: 0, in_rack: 0 };
+    /// The most with which coding begins. With more, no copy might be able to make way.
+    pub const THIRD_IN_RACK: Self = Self { on_machine: 0, in_rack: 1 };
 
     /// That of a fragment at `site`, given where the block's others are.
     pub fn at(site: FailureDomain, others: &[FailureDomain]) -> Self {
@@ -108,7 +110,7 @@ pub fn could_be_less_crowded(registry: &DatanodeTable, block: &Block) -> bool {
 }
 
 /// A datanode whose copy of a coded block takes a place that a crowded fragment needs, if the block would survive the loss of
-/// any rack and one more machine without that copy.
+/// any rack and two more machines without that copy.
 pub fn copy_in_the_way(
     registry: &DatanodeTable,
     bad_copies: &BadCopies,
@@ -118,14 +120,16 @@ pub fn copy_in_the_way(
     let is_better = |place: &Datanode| {
         crowded(registry, block, Datanode::stays).any(|(now, others)| Crowding::at(place.site, &others) < now)
     };
-    let sites = || block.holders().filter_map(|name| registry.get(name)).map(|it| it.site);
     let can_spare = |leaver: NodeName| {
-        let survives = |rack: u64, machine: FailureDomain| {
-            let is_left = |it: &Datanode| it.name != leaver && it.site.rack != rack && it.site != machine;
-            let counts = |it: &Datanode| is_left(it) && it.may_be_counted_on() && it.stays();
-            bad_copies.redundancy(id, block, |name| registry.is(name, counts)) > 0
+        let holders = block.holders().filter(|&name| name != leaver).filter_map(|name| registry.get(name));
+        let left = Vec::from_iter(holders.filter(|it| it.may_be_counted_on() && it.stays()));
+        let survives = |rack: u64, machines: [FailureDomain; 2]| {
+            let is_spared = |it: &Datanode| it.site.rack != rack && !machines.contains(&it.site);
+            bad_copies.redundancy(id, block, |name| left.iter().any(|it| it.name == name && is_spared(it))) > 0
         };
-        sites().all(|lost| sites().all(|machine| survives(lost.rack, machine)))
+        let racks = BTreeSet::from_iter(left.iter().map(|it| it.site.rack));
+        let mut pairs = left.iter().enumerate().flat_map(|(nth, a)| left[nth..].iter().map(|b| [a.site, b.site]));
+        !left.is_empty() && pairs.all(|machines| racks.iter().all(|&rack| survives(rack, machines)))
     };
     let mut with_copies = each(registry.takers()).filter(|it| block.copies.iter().any(|copy| copy.0 == it.name));
     with_copies.find(|it| it.is_trusted() && is_better(it) && can_spare(it.name)).map(|it| it.name)

@@ -145,13 +145,17 @@ impl<'a> Plan<'a> {
             }
         }
         let placed = Vec::from_iter(sites.into_iter().flatten());
-        let is_spread = (0..placed.len()).all(|nth| Crowding::at(placed[nth], &placed[..nth]) == Crowding::NONE);
+        let is_within = |most| (0..placed.len()).all(|nth| Crowding::at(placed[nth], &placed[..nth]) <= most);
+        let is_spread = is_within(Crowding::NONE);
         let is_complete = placed.len() == usize::from(FRAGMENTS);
         if is_held_up {
             return Some(TopUp::Busy);
         }
-        let can_be_spread =
-            || is_spread || are_places_enough(each(self.registry.takers()).filter(|it| it.is_trusted()));
+        let can_be_spread = || {
+            is_spread
+                || is_within(Crowding::THIRD_IN_RACK)
+                    && are_places_enough(each(self.registry.takers()).filter(|it| it.is_trusted()))
+        };
         if self.is_optional() && !(is_complete && can_be_spread()) {
             return None;
         }

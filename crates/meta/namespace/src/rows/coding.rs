@@ -24,8 +24,8 @@ pub(crate) struct BlockCoding {
     pub is_proved: bool,
     /// How many of the newest extents ask for each policy other than none.
     policies: Vec<(Coding, u64)>,
-    /// Set once all the newest extents ask for coding, and kept while any does, so that nobody's copy of a file makes the
-    /// original less safe. Once there are none, it stays as it was.
+    /// Set while all the newest extents ask for coding. A coded block keeps it while any does, so that nobody's copy of a file
+    /// makes the original less safe. Once there are none, it stays as it was.
     pub wish: Option<CodingWish>,
 }
 
@@ -60,7 +60,7 @@ impl BlockCoding {
     pub fn reconsider(&mut self, extents: u64, is_large: bool, now_s: u64) {
         if extents > 0 {
             let since_s = self.wish.map_or(now_s, |wish| wish.since_s);
-            let is_agreed = self.wish.is_some() || self.extents_asking() == extents;
+            let is_agreed = self.is_proved && self.wish.is_some() || self.extents_asking() == extents;
             let is_wanted = is_agreed && (is_large || self.is_proved);
             let after_s = self.policies.iter().filter_map(|(policy, _)| policy.after_s()).max();
             self.wish = after_s.filter(|_| is_wanted).map(|after_s| CodingWish { since_s, after_s });

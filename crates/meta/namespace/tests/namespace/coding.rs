@@ -17,11 +17,12 @@ fn is_due(script: &mut Script) -> Option<bool> {
 }
 
 #[test]
-fn a_block_awaits_coding_only_once_all_its_files_want_that_and_for_the_longest_of_their_waits() {
+fn a_block_awaits_coding_only_while_all_its_files_want_that_and_for_the_longest_of_their_waits() {
     let mut script = Script::new();
     assert_eq!(is_due(script.play("now mkdir /d; coding /d 0 \n now put /d/f abcd; cp /d/f /g")), Some(true));
     assert_eq!(script.fs.stat("/g").unwrap().coding, Coding::EightPlusFour { after_s: 0 });
-    assert_eq!(is_due(script.play("now coding /g none; coding /d/f none")), None);
+    assert_eq!(is_due(script.play("now coding /g none")), None);
+    assert_eq!(is_due(script.play("now coding /d/f none")), None);
     assert_eq!(is_due(script.play("now coding /d/f 0")), None);
     assert_eq!(is_due(script.play("now coding /g 60")), Some(false));
     assert_eq!(is_due(script.play("now rm /g")), Some(true));
@@ -33,9 +34,9 @@ fn a_block_awaits_coding_only_once_all_its_files_want_that_and_for_the_longest_o
 fn no_other_file_takes_coding_away_from_one_that_has_it() {
     let mut script = Script::new();
     script.play("now mkdir /d; coding /d 0 \n now put /d/f abcd \n now cp /d/f /g");
-    assert_eq!(is_due(script.play("now coding /g none")), Some(true));
     let (id, _) = only_block(&mut script);
     script.fs.draft().record_proof(id, &Default::default());
+    assert!(only_block(script.play("now coding /g none")).1.stays_coded());
     assert!(only_block(script.play("now cp /g /h")).1.stays_coded());
     assert!(!only_block(script.play("now coding /d/f none")).1.stays_coded());
 }
