@@ -119,7 +119,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
 | [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
 | [copies-split-hard-linked-fifos-and-links](copies-split-hard-linked-fifos-and-links.md) | Copies split hard-linked FIFOs and symbolic links |
-| [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` took its coding and copies from the new folder |
+| [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` takes coding and more copies from the new folder (open) |
+| [copy-from-snapshot-remakes-parents-with-fewer-copies](copy-from-snapshot-remakes-parents-with-fewer-copies.md) | `cp --at -r` makes missing parents without their copies and coding (open) |
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
@@ -308,6 +309,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-exits-1-after-committing](import-exits-1-after-committing.md) | `import` exited 1 after it had published its tree |
 | [import-into-shared-folder-never-finishes](import-into-shared-folder-never-finishes.md) | An import into another user's folder never finished |
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
+| [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import takes attributes from a draft of `cp --at -r` (open) |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
 | [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open) |
@@ -446,7 +448,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [new-site-path-leaves-jobs-up-to-date](new-site-path-leaves-jobs-up-to-date.md) | A job stayed up to date though a new site path had cut the links that it read through |
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
-| [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user while the cluster is down leaves her scripts running (open) |
+| [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` leaves her scripts running (open) |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |

@@ -6,7 +6,9 @@
 
 **Fix.** With `--afresh` every byte of the draft is read and its sums are checked, and a damaged draft is dropped. Always dropping it would have been simpler, but a run that takes days must survive a kill.
 
-**Cost.** Resuming with `--afresh` reads from the target all that was sent so far.
+**First try.** The draft was read with the run's endless patience, so one bad sector made every `--afresh` wait for ever. A pack that fails for 10 s, while the target's label can be read, now counts as damage.
+
+**Cost.** Resuming with `--afresh` reads from the target all that was sent so far. An outage of 10 to 20 s during that can cost the draft.
 
 **Test.** `a_run_afresh_goes_on_from_a_draft_only_if_its_bytes_are_sound`.
 

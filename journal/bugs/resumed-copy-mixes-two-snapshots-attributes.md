@@ -4,7 +4,7 @@
 
 **Cause.** An empty file or a folder of the draft was taken to be right if its listing was, and listings show no extended attributes.
 
-**Fix.** A copy from a snapshot keeps only a draft's folders, and stamps every one again, removing the extended attributes that it had. An import cannot see those at all, so it discards a draft of `cp --at`, which has a name of its own kind.
+**Fix.** A copy from a snapshot keeps only a draft's folders, and stamps every one again, removing the extended attributes that it had. An import [still takes them](import-takes-attributes-from-a-snapshots-draft.md).
 
 **Cost.** One more request for each folder. A resumed copy makes empty files and links again, as it did all other files.
 

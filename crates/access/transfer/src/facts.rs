@@ -1,7 +1,6 @@
 //! What a listing tells of each name.
 
 use pactfs_types::InodeId;
-use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +19,6 @@ pub struct Facts {
     pub target: Option<String>,
     /// How many copies each block has. Zero on this machine.
     pub copies: u8,
-    pub coding: Coding,
     pub id: FileId,
     pub may_have_other_names: bool,
 }

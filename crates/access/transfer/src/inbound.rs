@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Files, Staged};
+use pactfs_types::coding::Coding;
 use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt, XattrChange};
 use pactfs_types::{Error, ErrorKind, FsPath, User};
 
@@ -16,7 +17,7 @@ use crate::compare::have_same_bytes;
 use crate::facts::Facts;
 use crate::listing::Listing;
 use crate::local::LocalTree;
-use crate::stored::{StoredTree, facts};
+use crate::stored::StoredTree;
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
 };
@@ -28,6 +29,8 @@ pub struct StoredDestination {
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
+    /// What a new folder gets where the tree is made. One that asked for more keeps that, as with `cp -r`.
+    pub copies_min: u8,
     /// The transactions that were begun, less those that are known to have changed nothing.
     pub possible_commits: AtomicU64,
     pub progress: ProgressBar,
@@ -52,16 +55,6 @@ pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group, copies }:
         copies,
         of_link: true,
         ..Default::default()
-    }
-}
-
-/// `change`, and what gives a copy from a snapshot its original's number of copies and coding, whatever its folder has.
-pub fn with_redundancy_of(original: &Facts, change: AttributeChange) -> AttributeChange {
-    match original.kind {
-        Kind::File | Kind::Dir => {
-            AttributeChange { copies: Some(original.copies), coding: Some(original.coding), ..change }
-        }
-        _ => change,
     }
 }
 
@@ -124,7 +117,8 @@ impl DestinationTree for StoredDestination {
 
 impl StoredDestination {
     pub fn stamp(&self, original: &Facts) -> CopyAttributes {
-        stamp_by(&self.user, original)
+        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
+        CopyAttributes { copies, ..stamp_by(&self.user, original) }
     }
 
     async fn counted<T>(&self, transaction: impl Future<Output = Result<T, Error>>) -> Result<T> {
@@ -142,7 +136,7 @@ impl StoredDestination {
         Ok(self.tree.files.snapshots().await?.into_iter().find(|snapshot| snapshot.name == *name))
     }
 
-    /// What gives a folder its original's redundancy and extended attributes, which only a snapshot has, in place of any
+    /// What gives a folder its original's coding and extended attributes, which only a snapshot has, in place of any
     /// that an earlier run gave it. It changes the mode.
     pub async fn extras_of(&self, below: &str) -> Result<Vec<Op>> {
         let Origin::Snapshot { name, top } = &self.origin else { return Ok(Vec::new()) };
@@ -150,7 +144,8 @@ impl StoredDestination {
         let (from, path) = (source.path(below)?, self.tree.path(below)?);
         let (stat, xattrs, earlier) =
             futures::try_join!(source.files.stat(&from), source.files.xattrs(&from), self.tree.files.xattrs(&path))?;
-        let change = with_redundancy_of(&facts(stat), AttributeChange { mode: Some(0o700), ..Default::default() });
+        let coding = Some(stat.coding).filter(|&coding| coding != Coding::None);
+        let change = AttributeChange { mode: Some(0o700), coding, ..Default::default() };
         let removals = earlier.into_keys().map(|name| (name, XattrChange::Remove));
         let changes = removals.chain(xattrs.into_iter().map(|(name, value)| (name, XattrChange::Set(value))));
         let changes = changes.map(|(name, change)| Op::ChangeXattr { path: path.clone(), name, change });
@@ -193,12 +188,8 @@ impl StoredDestination {
             }
         };
         let copies = task.copies.filter(|_| original.kind == Kind::File);
-        let stamp = attribute_change(CopyAttributes { copies, ..self.stamp(original) });
-        let stamp = match self.origin {
-            Origin::Local(_) => stamp,
-            Origin::Snapshot { .. } => with_redundancy_of(original, stamp),
-        };
-        change.push(Op::SetAttributes { path, change: stamp });
+        let stamp = CopyAttributes { copies, ..self.stamp(original) };
+        change.push(Op::SetAttributes { path, change: attribute_change(stamp) });
         Ok(())
     }
 

@@ -46,7 +46,7 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by, with_redundancy_of};
+use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
@@ -78,6 +78,7 @@ pub async fn import(
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
+        copies_min: 0,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };
@@ -110,7 +111,8 @@ pub async fn revive_tree(
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
     let parents = parents_as_they_were(&source.files, to, &user).await?;
-    let inbound = StoredDestination { tree, origin, user, possible_commits: 0.into(), progress: progress.clone() };
+    let inbound =
+        StoredDestination { tree, origin, user, copies_min: 0, possible_commits: 0.into(), progress: progress.clone() };
     stage(&source, inbound, &parents, Unchanged::SameBytes, progress).await
 }
 
@@ -137,8 +139,7 @@ async fn parents_as_they_were(past: &Files, path: &FsPath, user: &User) -> Resul
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
     let recursive = original.kind == Kind::Symlink;
-    let original = facts(original);
-    let change = with_redundancy_of(&original, attribute_change(stamp_by(&client.whoami().await?, &original)));
+    let change = attribute_change(stamp_by(&client.whoami().await?, &facts(original)));
     client
         .run(vec![
             Op::CloneAt { snapshot, from, to: to.clone(), recursive },
@@ -200,10 +201,10 @@ async fn stage(
 ) -> Result<Tally> {
     let snapshot = inbound.snapshot().await?;
     let top = source.list(&TreeFolder::TOP).await?.itself;
-    let is_import = matches!(inbound.origin, Origin::Local(_));
-    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user, is_import).await?;
+    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user).await?;
     let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
-    let inbound = StoredDestination { tree, ..inbound };
+    let copies_min = tree.files.stat(&tree.top).await?.copies;
+    let inbound = StoredDestination { tree, copies_min, ..inbound };
     let stopped = || format!("the copy stopped, and its draft stays in {} for the next run", staging.folder);
     let tally = mirror(source, &inbound, true, unchanged, progress).await.with_context(stopped)?;
     let extras = inbound.extras_of("").await?;

@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
@@ -118,7 +117,6 @@ impl LocalTree {
             group: self.accounts.name(Database::Groups, stat.st_gid)?,
             target,
             copies: 0,
-            coding: Coding::None,
             id: FileId::Local { device: stat.st_dev, inode: stat.st_ino },
             may_have_other_names: stat.st_nlink > 1,
         })

@@ -147,6 +147,10 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 running.push(self.run(work));
             }
             let Some(more) = running.next().await else { return Ok(()) };
+            if more.is_err() {
+                // Nobody would know whether a batch that was dropped has committed.
+                while running.next().await.is_some() {}
+            }
             waiting.extend(more?);
         }
     }

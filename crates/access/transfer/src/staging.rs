@@ -9,8 +9,6 @@ use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
 use pactfs_types::{FsPath, User};
 
 const PRIVATE: u16 = 0o700;
-/// Begins the name of a draft that may have attributes from a snapshot, which an import would neither see nor replace.
-const OF_SNAPSHOT: &str = "at-";
 
 pub struct StagedTree {
     files: Files,
@@ -26,7 +24,6 @@ impl StagedTree {
         destination: &FsPath,
         parents: &[(FsPath, AttributeChange)],
         user: &User,
-        is_import: bool,
     ) -> Result<Self> {
         let destination = destination.clone().without_final_slash();
         let (parent, name) = destination.parent().zip(destination.name()).context("/ exists already")?;
@@ -37,8 +34,7 @@ impl StagedTree {
         // Release 0.4.0 went by the whole path, but the parent has other paths through links, and may be renamed.
         let by_path = folder_for(destination.as_str())?;
         let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
-        let prefix = if is_import { "" } else { OF_SNAPSHOT };
-        let draft = folder.join(&format!("{prefix}{:016x}", rand::random::<u64>()))?;
+        let draft = folder.join(&format!("{:016x}", rand::random::<u64>()))?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |files: Files| {
             for (path, change) in parents.iter().cloned() {
@@ -54,10 +50,6 @@ impl StagedTree {
                 return Ok(false);
             }
             match files.list(&folder, Detail::Names).await?.pop() {
-                Some(earlier) if is_import && earlier.name.starts_with(OF_SNAPSHOT) => {
-                    let discard = Op::Remove { path: folder.join(&earlier.name)?, what: Removal::Tree };
-                    files.run(vec![discard, mkdir(&draft, Some(PRIVATE))]).await?;
-                }
                 Some(earlier) => files.rename(&folder.join(&earlier.name)?, &draft).await?,
                 None => drop(files.run(vec![mkdir(&draft, Some(PRIVATE))]).await?),
             }

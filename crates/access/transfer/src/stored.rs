@@ -56,7 +56,7 @@ impl SourceTree for StoredTree {
 }
 
 pub fn facts(
-    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, coding, inode, links, .. }: Stat,
+    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, inode, links, .. }: Stat,
 ) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
     Facts {
@@ -69,7 +69,6 @@ pub fn facts(
         group,
         target,
         copies,
-        coding,
         id: FileId::Stored(inode),
         may_have_other_names: links != 1,
     }

@@ -1,6 +1,7 @@
 //! Verifying and pruning, by marking what the points reach. A page that many points share is read once.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pactfs_types::Error;
@@ -10,9 +11,11 @@ use crate::scratch::Scratch;
 use crate::stored::catalog::{Catalog, POINTS, PointTables, manifest_name};
 use crate::stored::objects::{Blob, PACKS, PackId, PointId, Target, decode};
 use crate::stored::rows::{CountedPiece, SavedName, SavedSpan, offset_in};
-use crate::stored::store::{Damaged, is_full};
+use crate::stored::store::{Damaged, LABEL, Patience, Store, is_full};
 use crate::stored::table::TablePage;
 use crate::tasks::run_all;
+
+const DRAFT_PATIENCE: Patience = Patience { failing: Duration::from_secs(10), silent: Duration::from_secs(900) };
 
 const PAGES_AT_ONCE: usize = 64;
 const REQUESTS_AT_ONCE: usize = 16;
@@ -112,11 +115,18 @@ pub async fn needed_packs(target: &Target, tables: PointTables) -> Result<HashSe
     }
 }
 
-/// The same, but it reads all that the tables need, and also fails if a sum is wrong.
+/// The same, but it reads all that the tables need. A wrong sum is damage too, and so is a pack that stays unreadable.
 pub async fn verified_packs(target: &Target, tables: PointTables) -> Result<HashSet<PackId>> {
-    let mut marker = Marker::default();
-    marker.mark(target, tables, Some(&Scratch::new()?)).await?;
-    Ok(marker.packs)
+    let hasty = Target { store: Store::open(target.store.address.clone(), DRAFT_PATIENCE).await?, ..target.clone() };
+    loop {
+        let mut marker = Marker::default();
+        let Err(error) = marker.mark(&hasty, tables, Some(&Scratch::new()?)).await else { return Ok(marker.packs) };
+        if matches!(hasty.store.get(LABEL).await, Ok(Some(_))) {
+            return Err(target.store.damaged("its draft", &format!("cannot be verified: {error:#}")));
+        }
+        // The whole target is out of reach, which says nothing of the draft. This waits for it.
+        ensure!(target.store.get(LABEL).await?.is_some(), "{} has lost its {LABEL}", target.store.address);
+    }
 }
 
 pub async fn stored_packs(target: &Target, runs: impl IntoIterator<Item = PointId>) -> Result<HashSet<PackId>> {

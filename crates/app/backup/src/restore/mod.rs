@@ -12,13 +12,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use pactfs_client::{Client, Transaction};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal, SYSTEM_FOLDER};
+use pactfs_types::op::{Kind, Op, Removal, SYSTEM_FOLDER};
 use pactfs_types::quota::Quota;
 use pactfs_types::{Error, ErrorKind, FsPath};
 
 use self::draft::{Draft, Note, PRIVATE, draft_folder, run_in_parts};
 use self::plan::{Planner, ROUND_FILE_BYTES, ROUND_ROW_BYTES, set_attributes, set_xattrs};
-use self::shared_root::common_access;
+use self::shared_root::takes_saved_attributes;
 use crate::stored::catalog::Point;
 use crate::stored::objects::{PointId, Target, decode};
 use crate::stored::rows::{SavedName, name_and_spans, name_key, path_in, tree_at};
@@ -85,6 +85,9 @@ pub async fn restore(
         }
         ensure!(!client.exists(&path).await?, "{path} exists already, and nothing is replaced; restore to a new name");
     }
+    if to.is_root() {
+        takes_saved_attributes(client, from, &saved.stat).await?;
+    }
 
     if from == to {
         make_parents(client, target, point, to).await?;
@@ -111,21 +114,11 @@ pub async fn restore(
     }
     last.extend(to.is_root().then(|| Op::Remove { path: draft.top.clone(), what: Removal::EmptyFolder }));
     last.push(Op::Remove { path: draft.folder.clone(), what: Removal::EmptyFolder });
-    let mut about_root = None;
+    // The root may have changed since we began.
+    if to.is_root() && takes_saved_attributes(client, from, &saved.stat).await? {
+        last.extend(set_xattrs(to, saved.xattrs).chain([set_attributes(to.clone(), saved.stat)]));
+    }
     if to.is_root() && from.is_root() {
-        if client.list_page(to, None, Detail::Names).await?.entries.len() == 1 {
-            last.extend(set_xattrs(to, saved.xattrs).chain([set_attributes(to.clone(), saved.stat)]));
-        } else {
-            let (now, then) = (client.stat(to).await?, saved.stat);
-            let (group, mode) = common_access((&now.group, now.mode), (&then.group, then.mode));
-            let change = AttributeChange { group: Some(group.to_owned()), mode: Some(mode), ..Default::default() };
-            last.push(Op::SetAttributes { path: to.clone(), change });
-            about_root = Some(format!(
-                "/ has other names too, so it allows only what both it and the point's / did, and keeps its other attributes. \
-                 It was {0}:{1} {2:o}, the point's was {3}:{4} {5:o}, and it is now {0}:{group} {mode:o}.",
-                now.owner, now.group, now.mode, then.owner, then.group, then.mode
-            ));
-        }
         last.extend(missing_quotas(client, point).await?);
     }
     if from == to {
@@ -144,7 +137,6 @@ pub async fn restore(
         Ok(())
     };
     client.transact(publish).await?;
-    about_root.iter().for_each(|news| tell(news));
     Ok(Restored { point: point.clone(), files: planner.files, bytes_written })
 }
 

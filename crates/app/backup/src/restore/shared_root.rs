@@ -1,17 +1,43 @@
-//! The rights to a root that holds both restored names and others: the intersection of two modes, since either may be all
-//! that keeps some files private.
+//! Restoring into a root that keeps its own attributes. The saved folder's mode may be all that kept its files private.
 
-/// The group and mode that give nobody but the owner a right which `present` or `saved` denies them.
-pub fn common_access<'a>(present: (&'a str, u16), saved: (&'a str, u16)) -> (&'a str, u16) {
-    const STICKY: u16 = 0o1000;
-    let singles_out_its_group = (saved.1 >> 3) & 7 != saved.1 & 7;
-    let group = if singles_out_its_group { saved.0 } else { present.0 };
-    // Members of another group may be in this one or not, so only what both classes have is safe.
-    let allowed =
-        |(its_group, mode): (&str, u16)| if its_group == group { mode } else { ((mode >> 3) & mode & 7) * 0o11 };
-    let rights = allowed(present) & allowed(saved) & 0o77;
-    let sticky = if rights & 0o22 == 0 { 0 } else { saved.1 & STICKY };
-    (group, (present.1 & !0o77) | sticky | rights)
+use anyhow::{Result, ensure};
+use pactfs_client::Client;
+use pactfs_types::FsPath;
+use pactfs_types::op::Detail;
+
+use super::draft::draft_folder;
+use crate::stored::rows::SavedStat;
+
+const READ_AND_SEARCH: u16 = 0o5;
+
+/// Whether the root is to get the attributes of `saved`. It fails if not, and the root is the more open of the two.
+pub async fn takes_saved_attributes(client: &Client, from: &FsPath, saved: &SavedStat) -> Result<bool> {
+    let root = FsPath::root();
+    let (draft, names) = (draft_folder(&root)?, client.list_page(&root, None, Detail::Names).await?.entries);
+    if from.is_root() && names.iter().all(|it| Some(it.name.as_str()) == draft.name()) {
+        return Ok(true);
+    }
+    let now = client.stat(&root).await?;
+    let has_new_owner = now.owner != saved.owner && now.owner != client.whoami().await?.name;
+    let SavedStat { owner, group, mode, .. } = saved;
+    ensure!(
+        !admits_more(now.mode, *mode, has_new_owner, now.group != *group),
+        "/ lets in users whom the point's {from} kept out. Restore to a new name, or first run \
+         `pactfs chown {owner}:{group} /` and `pactfs chmod {mode:o} /`"
+    );
+    Ok(false)
+}
+
+fn admits_more(present: u16, saved: u16, has_new_owner: bool, has_new_group: bool) -> bool {
+    let denied_to_some = !(saved & (saved >> 3));
+    let gained = match (has_new_owner, has_new_group) {
+        // An owner can change the mode.
+        (true, _) => denied_to_some,
+        // Members of one group may be in the other or not.
+        (false, true) => (present | (present >> 3)) & denied_to_some,
+        (false, false) => (present & !saved) | ((present & !saved) >> 3),
+    };
+    gained & READ_AND_SEARCH != 0
 }
 
 #[cfg(test)]
@@ -19,10 +45,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nobody_gains_a_right_that_either_root_denied() {
-        assert_eq!(common_access(("admin", 0o755), ("lab", 0o770)), ("lab", 0o750));
-        assert_eq!(common_access(("staff", 0o750), ("admin", 0o755)), ("staff", 0o750));
-        assert_eq!(common_access(("staff", 0o750), ("lab", 0o750)), ("lab", 0o700));
-        assert_eq!(common_access(("lab", 0o777), ("lab", 0o1775)), ("lab", 0o1775));
+    fn a_root_admits_more_by_its_owner_its_group_or_its_mode() {
+        assert!(admits_more(0o755, 0o750, false, false));
+        assert!(admits_more(0o750, 0o750, false, true));
+        assert!(admits_more(0o700, 0o750, true, false));
+        assert!(!admits_more(0o770, 0o750, false, false));
+        assert!(!admits_more(0o770, 0o775, true, true));
     }
 }

@@ -10,7 +10,7 @@ use clap::Subcommand;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::{Client, ClientConfig};
-use pactfs_cluster::{Blueprint, PrivateDraft, check_replaceable, write_private};
+use pactfs_cluster::{PrivateDraft, check_replaceable, write_private};
 use pactfs_net::TlsNetwork;
 use pactfs_types::accounts::{self, Account, AccountChange};
 use pactfs_types::coordinator::{Request, Response};
@@ -73,8 +73,8 @@ Example:
         /// Revoke a name that `user list` does not show, since its key was made without the cluster's knowledge
         #[arg(long)]
         force: bool,
-        /// Revoke the keys in the nodes' files too, which are in the folder that `init` or `cluster up` wrote.
-        /// That needs no cluster: nodes refuse them once they restart with those files
+        /// Revoke the keys in the nodes' files instead, which are in the folder that `init` or `cluster up` wrote.
+        /// Nodes refuse them once they restart with those files
         #[arg(long, conflicts_with = "force")]
         dir: Option<PathBuf>,
     },
@@ -145,6 +145,8 @@ async fn add(context: &Context, name: &str, groups: Vec<String>, out: &Path) -> 
 
 /// `None` if there is no registry to write to. The key then speaks for itself.
 async fn register(context: &Context, config: &ClientConfig, name: &str, groups: &[String]) -> Result<Option<Account>> {
+    let network = TlsNetwork::new(&config.credentials)?;
+    let asked = config.roster.namenodes.iter().map(|namenode| network.about(&namenode.addr, Role::Namenode));
     let unregistered = |why: &str| {
         output::note(format!(
             "pactfs: {why}, so only the key says which groups {name} is in. If `pactfs user list` shows {name}, what \
@@ -152,7 +154,7 @@ async fn register(context: &Context, config: &ClientConfig, name: &str, groups: 
         ));
         Ok(None)
     };
-    if !any_namenode_answers(config).await? {
+    if !FuturesUnordered::from_iter(asked).any(async |answer| answer.is_ok()).await {
         return unregistered("no namenode answered");
     }
     let client = context.client()?;
@@ -182,33 +184,7 @@ fn revoke_in_files(context: &Context, dir: &Path, name: &str) -> Result<()> {
     let (mut blueprint, _lock) = load_locked(dir)?;
     blueprint.revoke_user(name)?;
     blueprint.save(dir)?;
-    // Jobs, scripts and mounts for all users show no certificate of the user's, so only the registry can stop them.
-    let its_cluster = Context { cluster: Some(Blueprint::client_file(dir)), ..*context };
-    let live = block_on(One, revoke_if_running(&its_cluster, name));
-    if let Err(why) = &live {
-        output::note(format!(
-            "pactfs: {why:#}. So the jobs and batch scripts of {name} may go on: once the cluster is up, \
-             end them with `pactfs user revoke --force {name}`"
-        ));
-    }
-    context.announce(&json!({"name": name, "registered": live.is_ok()}), || match live {
-        Ok(()) => format!("Every key of {name} is revoked, in the running cluster and in every node's file"),
-        Err(_) => not_yet_obeyed(name, "the namenodes"),
-    })
-}
-
-async fn revoke_if_running(context: &Context, name: &str) -> Result<()> {
-    ensure!(any_namenode_answers(&context.config()?).await?, "no namenode answered");
-    let client = context.client()?;
-    let revoked = change(&client, name, |_| Ok(AccountChange::Revoke)).await;
-    client.close().await;
-    revoked.map(drop)
-}
-
-async fn any_namenode_answers(config: &ClientConfig) -> Result<bool> {
-    let network = TlsNetwork::new(&config.credentials)?;
-    let asked = config.roster.namenodes.iter().map(|namenode| network.about(&namenode.addr, Role::Namenode));
-    Ok(FuturesUnordered::from_iter(asked).any(async |answer| answer.is_ok()).await)
+    context.announce(&json!({"name": name}), || not_yet_obeyed(name, "the namenodes"))
 }
 
 async fn list(context: &Context, client: &Client) -> Result<()> {

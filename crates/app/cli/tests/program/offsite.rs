@@ -222,10 +222,22 @@ fn restoring_everything_beside_other_names_lets_no_outsider_in() {
     );
     new.add_user("ada", "lab");
     new.add_user("eve", "guests");
-    new.sh(&format!(
-        "pactfs chmod 755 /; pactfs mkdir /check; pactfs backup restore {}/vault",
-        lost.scratch().display()
-    ));
+    let restore = format!("pactfs backup restore {}/vault", lost.scratch().display());
+    new.try_sh(&format!("pactfs chmod 755 /; pactfs mkdir /check; {restore}")).failed(1, "pactfs chmod 750 /");
+    assert_eq!(new.sh("pactfs --cluster eve.toml ls / | wc -l"), "1\n");
+    new.sh(&format!("pactfs chown admin:lab /; pactfs chmod 750 /; {restore}"));
     new.try_sh("pactfs --cluster eve.toml cat /patients").failed(1, "eve");
     assert_eq!(new.sh("pactfs --cluster ada.toml cat /patients"), "names\n");
+}
+
+#[test]
+fn a_restore_neither_closes_a_root_in_use_nor_opens_a_folder_into_it() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("echo x | pactfs put - /proj/patients; pactfs chmod 700 /proj; pactfs chown admin:staff /
+        pactfs chmod 775 /; pactfs backup create vault; pactfs rm -r /proj");
+    cluster.try_sh("pactfs backup restore vault /proj /").failed(1, "kept out");
+    cluster.sh("echo live | pactfs put - /live; pactfs chown admin:lab /; pactfs chmod 770 /
+        pactfs backup restore vault");
+    assert_eq!(cluster.sh("pactfs --cluster ada.toml cat /live"), "live\n");
 }

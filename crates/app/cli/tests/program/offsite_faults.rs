@@ -123,7 +123,9 @@ fn a_run_afresh_goes_on_from_a_draft_only_if_its_bytes_are_sound() {
         head -c 1M /dev/urandom | pactfs put - /b");
     let rot =
         "echo rotten | dd of=$(find disk/vault/packs -size +99k -size -200k ! -name '*#*') bs=1 seek=9999 conv=notrunc";
-    for (damage, sent_kib) in [("true", 1024), (rot, 1124)] {
+    // A link to itself gives an error that might pass, as a bad sector does.
+    let unreadable = "p=$(find $PWD/disk/vault/packs -size +99k -size -200k ! -name '*#*'); rm $p; ln -s $p $p";
+    for (damage, sent_kib) in [("true", 1024), (rot, 1124), (unreadable, 1124)] {
         cluster.sh("rm -rf disk/vault; head -c 1M /dev/zero > disk/ballast");
         drop(Background::create_until(&cluster, &["--afresh"], "waiting for the target"));
         cluster.sh(&format!("rm disk/ballast; {damage}"));

@@ -139,12 +139,3 @@ async fn new_keys_for_all_shut_out_every_old_file_and_keep_the_data() {
     assert_works(&cluster, "new");
     assert_eq!(cluster.json("fsck")["healthy"], true);
 }
-
-#[test]
-fn revoking_a_user_in_the_files_of_a_running_cluster_ends_her_scripts() {
-    let cluster = cluster_with_jobs();
-    cluster.sh("pactfs slurm-commands bin; PACTFS_CLUSTER=ada.toml bin/sbatch --hold -D / -o /dev/null --wrap true");
-    assert_eq!(cluster.sh("bin/squeue -h -o %u"), "ada\n");
-    cluster.sh("pactfs user revoke --dir cluster ada");
-    crate::support::eventually("her script is cancelled", || cluster.sh("bin/squeue -h").is_empty());
-}

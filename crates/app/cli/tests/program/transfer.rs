@@ -199,28 +199,25 @@ fn a_link_in_a_snapshot_is_followed_as_cp_follows_one_and_never_replaces_its_fil
 }
 
 #[test]
-fn a_tree_from_a_snapshot_keeps_numbers_of_copies_that_cp_would_raise() {
+fn a_tree_from_a_snapshot_asks_for_as_many_copies_as_one_from_cp() {
     let cluster = Cluster::new();
     cluster.sh("pactfs mkdir -p /data/{more,fewer}; pactfs set-copies 4 /data; pactfs set-copies 5 /data/more
         pactfs set-copies 2 /data/fewer; pactfs snapshot create monday
         pactfs cp -r /data /copied; pactfs cp --at monday -r /data /revived");
-    for (top, fewer) in [("copied", 3), ("revived", 2)] {
+    for top in ["copied", "revived"] {
         let copies =
             ["", "/more", "/fewer"].map(|below| cluster.json(&format!("stat /{top}{below}"))["copies"].clone());
-        assert_eq!(copies, [4, 5, fewer], "{top}");
+        assert_eq!(copies, [4, 5, 3], "{top}");
     }
 }
 
 #[test]
-fn a_copy_from_a_snapshot_takes_neither_coding_nor_copies_from_its_folder() {
+fn an_import_whose_every_batch_is_refused_exits_1() {
     let cluster = Cluster::new();
-    cluster.sh("echo x | pactfs put - /archive/hot/file; pactfs set-copies 2 /archive/hot; pactfs set-copies 2 /archive/hot/file
-        pactfs set-coding 8+4 /archive; pactfs snapshot create then; pactfs rm -r /archive/hot
-        pactfs cp --at then -r /archive/hot /archive/hot; pactfs cp --at then /archive/hot/file /archive/alone");
-    for name in ["hot", "hot/file", "alone"] {
-        let stat = cluster.json(&format!("stat /archive/{name}"));
-        assert_eq!((&stat["copies"], &stat["coding"]), (&2.into(), &cluster.json("stat /")["coding"]), "{name}");
-    }
+    cluster.add_user("ada", "lab");
+    cluster.sh("mkdir tree; touch tree/{1..600}; pactfs mkdir /closed");
+    cluster.try_sh("pactfs --cluster ada.toml import tree /closed").failed(1, "ada");
+    assert_eq!(cluster.sh("pactfs ls /closed"), "");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -229,20 +226,17 @@ async fn a_draft_that_another_snapshot_has_left_gives_none_of_its_extended_attri
     let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
     cluster.add_user("ada", "lab");
     cluster.sh("mkdir -p tree/below; : > tree/below/many; : > tree/empty; pactfs import tree /data; pactfs snapshot create monday");
-    for command in ["cp --at monday -r /data", "import tree"] {
-        let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
+    let command = "cp --at monday -r /data";
+    let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
             if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
             pactfs quota set --user ada --files 100 >&2; dirname /$(pactfs ls -R / | grep 'draft.*/empty')");
-        let names_in = |top: &str| ["", "/below", "/empty"].map(|name| format!("{top}{name}").parse().unwrap());
-        for path in names_in(draft.trim()) {
-            client.change_xattr(&path, "user.qc", XattrChange::Set("passed".into())).await.unwrap();
-        }
-        cluster.sh(&format!("pactfs --cluster ada.toml {command} /copy"));
-        for path in names_in("/copy") {
-            assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
-        }
-        cluster
-            .sh("for name in below/many below empty ''; do pactfs chown admin /copy/$name; done; pactfs rm -r /copy");
+    let names_in = |top: &str| ["", "/below", "/empty"].map(|name| format!("{top}{name}").parse().unwrap());
+    for path in names_in(draft.trim()) {
+        client.change_xattr(&path, "user.qc", XattrChange::Set("passed".into())).await.unwrap();
+    }
+    cluster.sh(&format!("pactfs --cluster ada.toml {command} /copy"));
+    for path in names_in("/copy") {
+        assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
     }
 }
 
