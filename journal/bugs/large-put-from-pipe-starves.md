@@ -8,6 +8,8 @@
 
 **Cost.** Its rivals wait for that turn.
 
+By reading, many long rivals may still starve, since a transaction gets no turn after 2 s in the queue. The test raises that limit.
+
 **Test.** `so_do_those_that_are_too_long_to_run_alone`.
 
 **Found by.** An independent test of the clients.

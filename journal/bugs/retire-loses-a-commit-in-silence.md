@@ -4,7 +4,7 @@
 
 **Cause.** The first fix of [an interrupted change](interrupted-change-of-namenodes.md) had the command declare nn2 lost. That is safe only if the operator vouches for the other disks.
 
-**Fix.** That part is undone. `node join` declares only a namenode that has never had a key.
+**Fix.** It is undone.
 
 **Test.** `retiring_a_namenode_that_a_cold_start_waits_for_loses_none_of_its_commits`.
 

@@ -1,7 +1,7 @@
 # Making the checks as strict as the documents
 
 A reading of 0.4.0 listed checks that allowed more than is promised, and six failures with no known cause. This is what became of each. The runs were of a debug build on a shared machine, at loads of up to about 100.
-Nobody else has yet read these changes.
+An independent reading found those in `verify/` at least as strict as before. The other tests have had none.
 
 ## The checks
 

@@ -305,7 +305,13 @@ impl Blueprint {
         write_toml(&dir.join(FILE), self)
     }
 
-    pub fn check_holds_no_other_keys(&self, dir: &Path) -> Result<()> {
+    /// Writes one node's file, and no other.
+    pub fn save_file_of(&self, dir: &Path, name: NodeName) -> Result<()> {
+        self.check_holds_no_other_keys(dir)?;
+        write_toml(&Self::node_file(dir, name), &self.config_of(self.node(&name)?, &self.roster())?)
+    }
+
+    fn check_holds_no_other_keys(&self, dir: &Path) -> Result<()> {
         let (id, is_new) = (self.authority.cluster_id(), !Self::exists_in(dir));
         let mut files = vec![Self::client_file(dir)];
         if is_new {

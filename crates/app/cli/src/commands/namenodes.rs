@@ -1,18 +1,12 @@
 //! `node join` and `node retire`: changing the namenodes of a running cluster.
 //!
-//! The cluster changes first and the files last, so no file has a list that the cluster has not had. Either command can be run
-//! again if it was interrupted.
-//!
-//! If the cluster has restarted meanwhile, it waits for the newcomer, and cannot commit the change. One that has no file has
-//! never run, and holds no commit. So `node join` declares it lost while it works. Of no other namenode can that be known.
+//! A newcomer's file is written first, since a cold start may come to wait for it. Then the cluster changes, and the other
+//! files last, so none of those has a list that the cluster has not had. Either command can be run again if it was interrupted.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use futures::future::{OptionFuture, join_all};
 use pactfs_client::Client;
 use pactfs_cluster::Blueprint;
 use pactfs_types::coordinator::{Request, Response};
@@ -28,15 +22,11 @@ use crate::context::{Context, refuse_under_transaction};
 use crate::output;
 
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
-/// Longer than a failover takes.
-const OUTAGE_TIME_MIN: Duration = Duration::from_secs(2);
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
     let (mut blueprint, _lock) = load_locked(dir)?;
     let name = name.map_or_else(|| blueprint.next_namenode_name(), Ok)?;
-    let may_have_run = blueprint.has_issued(name) || Blueprint::node_file(dir, name).try_exists()?;
-    as_administrator(context, dir, (!may_have_run).then_some(name), async |client| {
+    as_administrator(context, dir, async |client| {
         let listed = client.find_namenodes().await.into_iter().find(|namenode| namenode.name == name);
         ensure!(listed.is_some() || !blueprint.has_issued(name), "the name {name} has been used; choose another");
         let addr = addr.map(|addr| with_port(&addr, default_port(Role::Namenode))).or(listed.map(|it| it.addr));
@@ -50,7 +40,7 @@ pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<
         }
         let new = blueprint.roster().namenodes.into_iter().find(|namenode| namenode.name == name);
         let new = new.with_context(|| format!("{name} is not a namenode"))?;
-        blueprint.check_holds_no_other_keys(dir)?;
+        blueprint.save_file_of(dir, name)?;
         see_through(client, NamenodeChange::Join(new)).await
     })?;
     blueprint.note_live_change();
@@ -62,7 +52,7 @@ pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<
 pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     let (mut blueprint, _lock) = load_locked(dir)?;
     let planned = Vec::from_iter(blueprint.nodes_of(Role::Namenode).map(|node| node.name));
-    as_administrator(context, dir, None, async |client| {
+    as_administrator(context, dir, async |client| {
         let listed = client.find_namenodes().await;
         for name in names {
             let is_namenode = planned.contains(name) || listed.iter().any(|it| it.name == *name);
@@ -90,56 +80,13 @@ pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     })
 }
 
-/// The cluster is the folder's, whichever `--cluster` names. A cold start need not wait for the one that has `never_run`.
-fn as_administrator(
-    context: &Context,
-    dir: &Path,
-    never_run: Option<NodeName>,
-    work: impl AsyncFnOnce(&Client) -> Result<()>,
-) -> Result<()> {
+/// The cluster is the folder's, whichever `--cluster` names.
+fn as_administrator(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
     refuse_under_transaction("a change to the cluster's nodes")?;
     Context { cluster: Some(Blueprint::client_file(dir)), ..context.clone() }.with_client(One, async |client| {
-        let working = async {
-            require_finalized(client, "changing the namenodes of a running cluster").await?;
-            work(client).await
-        };
-        let mut told = BTreeSet::new();
-        let result = tokio::select! {
-            result = working => result,
-            Some(never) = OptionFuture::from(never_run.map(|it| spare_cold_start(client, it, &mut told))) => match never {},
-        };
-        ask_each(client, told, &Request::DeclareLost { namenode: None }).await;
-        result
+        require_finalized(client, "changing the namenodes of a running cluster").await?;
+        work(client).await
     })
-}
-
-/// Declares `newcomer` lost whenever no view has formed for a while. The namenodes refuse that if it is running, or if
-/// another is missing or empty. `told` gathers those that had no declaration before ours.
-async fn spare_cold_start(client: &Client, newcomer: NodeName, told: &mut BTreeSet<NodeName>) -> Infallible {
-    let mut served_at = Instant::now();
-    loop {
-        tokio::time::sleep(OUTAGE_TIME_MIN / 4).await;
-        let listed = client.namenodes().into_iter().map(|namenode| namenode.name);
-        let others = Vec::from_iter(listed.filter(|&name| name != newcomer));
-        let statuses = ask_each(client, others.clone(), &Request::Status).await;
-        if statuses.iter().any(|(_, answer)| matches!(answer, Response::Status(status) if status.is_confirmed)) {
-            served_at = Instant::now();
-        }
-        if served_at.elapsed() >= OUTAGE_TIME_MIN {
-            let answers = ask_each(client, others.clone(), &Request::DeclareLost { namenode: Some(newcomer) }).await;
-            told.extend(answers.iter().filter(|(_, it)| matches!(it, Response::Declared(None))).map(|(name, _)| *name));
-        }
-    }
-}
-
-/// Leaves out those that refuse, or do not answer.
-async fn ask_each(
-    client: &Client,
-    namenodes: impl IntoIterator<Item = NodeName>,
-    request: &Request,
-) -> Vec<(NodeName, Response)> {
-    let ask = async |name| Some((name, client.request_of_namenode(name, request, ANSWER_TIME_MAX).await.ok()?));
-    join_all(namenodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn see_through(client: &Client, change: NamenodeChange) -> Result<()> {

@@ -3,7 +3,7 @@
 use pactfs_cluster::ClusterShape;
 use serde_json::json;
 
-use crate::last_copy::{await_advice, start_all_but};
+use crate::last_copy::start_all_but;
 use crate::support::{Cluster, base64, eventually, small};
 
 fn await_members(cluster: &Cluster, members: &[&str]) {
@@ -109,23 +109,6 @@ fn a_change_that_loses_its_coordinator_halfway_does_not_say_that_nothing_changed
         ["nn1", "nn2", "nn3"].into_iter().for_each(|name| cluster.kill(name).unwrap());
         retiring.join().unwrap().failed(3, " again");
     });
-}
-
-#[test]
-fn a_join_can_be_run_again_though_a_cold_start_waits_for_its_newcomer() {
-    let cluster = Cluster::with(small());
-    let join = "pactfs node join --dir cluster nn4 --timeout";
-    cluster.sh(&format!("pactfs mkdir /kept; pactfs admin wait-safe; cp cluster/cluster.toml before; {join} 5m"));
-    cluster.down().unwrap();
-    start_all_but(&cluster, &["nn4"]);
-    await_advice(&cluster, "nn4 may hold commits");
-    // For all that a finished join knows, nn4 has since been a member.
-    assert_ne!(cluster.try_sh(&format!("{join} 4s")).code, Some(0));
-    cluster.sh("cp before cluster/cluster.toml");
-    assert_ne!(cluster.try_sh(&format!("{join} 4s")).code, Some(0));
-    // As if it had been killed before it saved the folder.
-    cluster.sh(&format!("rm cluster/nodes/nn4.toml; {join} 1m; pactfs mkdir /after-the-join"));
-    assert_eq!(cluster.sh("pactfs ls /").replace('/', ""), "after-the-join\nkept\n");
 }
 
 #[test]

@@ -207,17 +207,16 @@ async fn so_is_the_memory_that_they_hold() {
 /// Each batch has room for one winner, so without turns most of these would lose until they were refused.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transactions_that_keep_losing_on_a_hot_row_each_get_a_turn() {
-    contend_for_one_row(100, 1).await;
+    contend_for_one_row(Namenodes::start(|_| ()), 100, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn so_do_those_that_are_too_long_to_run_alone() {
-    contend_for_one_row(40, 300).await;
+    contend_for_one_row(Namenodes::start(|config| config.turn_max = Duration::from_secs(600)), 40, 300).await;
 }
 
 /// Each of `rivals` transactions of one request must commit.
-async fn contend_for_one_row(rivals: u64, mkdirs: usize) {
-    let namenodes = Namenodes::start(|config| config.turn_max = Duration::from_secs(600));
+async fn contend_for_one_row(namenodes: Namenodes, rivals: u64, mkdirs: usize) {
     let ada = &namenodes.session(Role::User, "ada").await;
     let mut seen = join_all((0..rivals).map(|seq| async move {
         let write = Op::WriteNote { path: path("/hot"), note: seq.to_string().into() };
