@@ -316,6 +316,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
+| [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that runs across `finalize` is stale for its own `chmod` (open) |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
@@ -679,6 +680,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
+| [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that leaves a cache in its home fails if it has closed or removed its folder (open) |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
@@ -771,6 +773,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [step-empties-its-jobs-log](step-empties-its-jobs-log.md) | A step emptied its job's log |
 | [step-gets-a-groups-signal-twice](step-gets-a-groups-signal-twice.md) | A step got a group's signal twice |
 | [step-ignores-open-mode-append](step-ignores-open-mode-append.md) | A step ignored `--open-mode=append` |
+| [step-runs-another-program-or-gets-an-old-value](step-runs-another-program-or-gets-an-old-value.md) | A step ran the wrong program, or got an outer job's value |
 | [step-under-timeout-misses-its-groups-signal](step-under-timeout-misses-its-groups-signal.md) | A step under `timeout` missed its group's signal |
 | [steps-overwrite-each-others-output](steps-overwrite-each-others-output.md) | Steps overwrote each other's output |
 | [stolen-key-cannot-be-shut-out](stolen-key-cannot-be-shut-out.md) | A leaver's or a stolen key could not be shut out |

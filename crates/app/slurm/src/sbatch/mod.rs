@@ -117,6 +117,10 @@ fn workers(list: &Option<String>) -> Result<Vec<NodeName>> {
 
 fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs: &Needs) -> Result<ScriptBody> {
     let outer = Vec::from_iter(JOBS_VARIABLES.split(' ').map(|start| format!("SLURM_{start}")));
+    // An outer job's list would give this one's steps that job's values.
+    if own.contains_key(std::ffi::OsStr::new("SLURM_JOB_ID")) {
+        own.remove(std::ffi::OsStr::new(EXPORT_VARIABLE));
+    }
     own.retain(|name, _| !outer.iter().any(|start| starts_with(name, start)));
     let mut passed = exported(&own, &flags.export)?;
     if !flags.export.eq_ignore_ascii_case("ALL") {

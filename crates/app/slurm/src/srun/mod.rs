@@ -108,7 +108,7 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     let step = next_step().context("cannot number this step")?;
 
     let own = Environment::from_iter(env::vars_os());
-    let mut command = Command::new(on_own_path(program));
+    let mut command = Command::new(on_own_path(program, &flags.chdir.clone().unwrap_or_default()));
     command.arg0(program).args(arguments).env_clear().envs(exported_to_step(&own, &flags.export));
     // They carry the job's rights.
     command.envs(own.iter().filter(|(name, _)| starts_with(name, "PACTFS_")));
@@ -135,11 +135,11 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     }
 }
 
-/// The step may get another `PATH`, or none.
-fn on_own_path(program: &OsString) -> PathBuf {
-    let folders = env::var_os("PATH").filter(|_| !program.as_encoded_bytes().contains(&b'/')).unwrap_or_default();
-    let mut places =
-        env::split_paths(&folders).filter(|folder| folder.is_absolute()).map(|folder| folder.join(program));
+/// The step may get another `PATH`, or none. Relative entries go from `start`, where it will run.
+fn on_own_path(program: &OsString, start: &std::path::Path) -> PathBuf {
+    let folders = env::var_os("PATH").filter(|_| !program.as_encoded_bytes().contains(&b'/'));
+    let places = folders.iter().flat_map(env::split_paths).map(|folder| start.join(folder).join(program));
+    let mut places = places.filter_map(|place| std::path::absolute(place).ok());
     places.find(|it| it.is_file() && rustix::fs::access(it, Access::EXEC_OK).is_ok()).unwrap_or_else(|| program.into())
 }
 

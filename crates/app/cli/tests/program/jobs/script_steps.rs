@@ -128,3 +128,17 @@ fn a_step_inherits_the_export_of_its_script() {
     check_ends(&rig, &submit(&rig, "-o log --export=A=first", commands), &["JobState=COMPLETED"]);
     assert_eq!(read(&rig, "log"), "first///\n///\n/own//\nchanged/own/new/ada\n");
 }
+
+#[test]
+fn a_steps_program_is_found_in_a_relative_folder_of_the_path() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "mkdir own; ln -s /bin/true own/false; PATH=own:$PATH; srun false";
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn a_step_gets_no_value_from_the_export_of_an_outer_job() {
+    let Some(rig) = rig(2) else { return };
+    let commands = "SLURM_EXPORT_ENV=N=1 sbatch --wait --export=ALL,N=2 --wrap 'srun printenv N | grep -x 2'";
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
