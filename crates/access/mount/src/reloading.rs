@@ -157,7 +157,9 @@ impl Tree {
                 }
                 let is_ledger = {
                     let state = file.node.state.lock();
-                    !state.is_version_of(&stat) && state.may_have_stores() && state.is_continued_by(&stat)
+                    // A reload would first commit its appends, which can wait or fail for reasons that are not the lock's.
+                    let is_behind = !state.is_version_of(&stat) && !state.is_dirty();
+                    is_behind && state.may_have_stores() && state.is_continued_by(&stat)
                 };
                 if is_ledger {
                     let _shifting = file.node.shifting.lock().await;

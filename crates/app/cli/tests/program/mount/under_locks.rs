@@ -322,6 +322,19 @@ fn a_lock_files_holder_reads_what_the_last_has_appended_to_a_ledger() {
     assert_eq!(said, "012345678\n".repeat(2));
 }
 
+#[test]
+fn a_lock_does_not_fail_for_the_appends_to_another_file() {
+    let program = r#"
+        sh("mkdir here/q; echo x > here/q/log; pactfs quota set --folder /q --bytes 1KiB")
+        log = open("here/q/log", "a+b", 0)
+        sh("echo y >> there/q/log")
+        log.write(b"z" * 2000)
+        fcntl.flock(open("here/f"), fcntl.LOCK_SH)
+        print("locked")"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "locked\n");
+}
+
 /// In the last two cases it is a checkpoint that meets the quota: at the close, or before the log begins again.
 #[test]
 fn a_wal_database_keeps_the_rows_that_it_has_confirmed_though_a_quota_refuses_its_writes() {
