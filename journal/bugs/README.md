@@ -325,6 +325,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
+| [job-that-restores-a-mode-misses-anothers-change](job-that-restores-a-mode-misses-anothers-change.md) | A job that sets a mode back stays up to date though a task saw another's (open) |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
 | [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |

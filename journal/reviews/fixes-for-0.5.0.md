@@ -40,6 +40,8 @@ an attempt's `syncfs` before it commits, and a restarted namenode's empty cache.
 
 ## Leads with no script
 
+Many of these [have since been followed](fixes-for-0.6.0.md).
+
 - Through fsspec's `filecache`, two writers of one path store a mix of their bytes, a read and rewrite stores an empty file, and a failed `cache.transaction` commits. `caa620de` does so too.
 - `DirFileSystem.transaction` is not atomic. A Python appender's `truncate` cut off another client's append.
 - A job that made a folder and set its mode to 600 cannot be resumed. That is new.

@@ -4,6 +4,12 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## Among the fixes for 0.6.0
+
+`verify/faults/run --minutes 30 --racks --harsh --operations --streams`, seed 18201, ran on `f1aeaddc` at a load of 50 to 130: 81 faults and 223,120 transactions.
+`progress` held, and so did the removal that this seed had broken. But it **broke `streams`** twice: two writers were refused because the namenodes were too full, which we take to be the interlude in which a user fills them.
+Every other verdict held. Nothing has been changed for it. The judges were still those from before [they were tightened](../reviews/strict-checks.md). Seed 18202 was not repeated in full.
+
 ## Before 0.4.0 was released
 
 Five runs on `4255f82c` were **cut off by a restart of the machine, and have no verdict**: `verify/faults/run` on seeds 17401 and 16102, `outside` on 17403, `verify/upgrade` from 0.3.0, and planted bug 38 on 17303.
