@@ -56,6 +56,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [briefly-full-namenodes-shed-the-snapshots](briefly-full-namenodes-shed-the-snapshots.md) | Briefly full namenodes shed the scheduled snapshots |
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
+| [cache-close-after-commit-loses-the-rest](cache-close-after-commit-loses-the-rest.md) | A write after a cached file's `commit` was lost |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
 | [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed |
 | [cache-keeps-older-download](cache-keeps-older-download.md) | A cache kept the older of two downloads |
@@ -65,9 +66,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
+| [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | In `simplecache`'s transaction, writing by `fsspec.open_files` raises `Invalid` (open) |
+| [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saves half a file if its writer's exception is caught within it (open) |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
+| [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | The path that `open_local` gives for a file written in `simplecache`'s transaction is gone after the commit (open) |
+| [caches-info-drops-an-exclusive-create](caches-info-drops-an-exclusive-create.md) | `info` in `simplecache`'s transaction dropped an exclusive create |
+| [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | In `simplecache`'s transaction, `read_text`, `read_bytes`, `get` and `size` miss its own writes, so updates can be lost (open) |
 | [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returns though the first failed (open) |
 | [caches-transaction-loses-its-own-updates](caches-transaction-loses-its-own-updates.md) | `simplecache`'s transaction lost its own updates |
 | [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
@@ -733,6 +739,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snakemake-moved-folder-loses-a-chmod](snakemake-moved-folder-loses-a-chmod.md) | A Snakemake rule's `chmod` in a moved folder was lost |
 | [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
 | [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links (open) |
+| [snakemake-renamed-copy-writes-into-the-backup](snakemake-renamed-copy-writes-into-the-backup.md) | A Snakemake rule's renamed copy overwrote a hard-linked backup |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
 | [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |

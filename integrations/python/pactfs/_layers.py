@@ -117,6 +117,8 @@ def caches_upload(in_transaction: Callable[[], bool]) -> Iterator[list[Any]]:
         is_committed = will_commit and not in_transaction()
         for copy in copies:
             copy.is_uploaded = True
+            # Nothing would upload a later write.
+            copy.fh.close()
     finally:
         for copy in copies:
             # `commit_many` would upload each file again as it closes it.

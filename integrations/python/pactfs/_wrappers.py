@@ -88,6 +88,8 @@ def drop_replaced_drafts(cache: Any) -> None:
     newest = {draft.path: draft for draft in drafts}
     for draft in drafts:
         if draft is not newest[draft.path]:
+            if "x" in draft.mode:
+                newest[draft.path].mode = draft.mode
             # Another thread may have been first.
             with contextlib.suppress(ValueError):
                 cache.transaction.files.remove(draft)

@@ -310,3 +310,11 @@ def test_a_file_can_be_committed_after_its_close(client, spec, path, kind):
     file.close()
     file.commit()
     assert client.read(path) == b"new"
+
+
+@KINDS
+def test_a_file_takes_no_write_after_its_commit(spec, path, kind):
+    file = fsspec.filesystem(kind, fs=spec).open(path, "wb")
+    file.commit()
+    with pytest.raises(ValueError):
+        file.write(b"more")

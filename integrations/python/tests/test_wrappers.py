@@ -76,3 +76,13 @@ def test_simplecaches_transaction_reads_its_own_writes(client, home, fails):
         assert (cache.cat(f"{top}g"), cache.info(f"{top}f")["size"]) == (b"new", 6)
         1 / (not fails)
     assert client.read(f"{home}/f") == cache.cat(f"{top}f") == (b"old" if fails else b"old+++")
+
+
+def test_info_does_not_drop_an_exclusive_create(client, home):
+    cache, top = wrap("simplecache", home)
+    with pytest.raises(FileExistsError), cache.transaction:
+        cache.open(f"{top}f", "xb").close()
+        client.put(f"{home}/f", b"theirs")
+        write(cache, f"{top}f")
+        cache.info(f"{top}f")
+    assert client.read(f"{home}/f") == b"theirs"

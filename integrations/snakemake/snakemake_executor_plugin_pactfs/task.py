@@ -259,8 +259,8 @@ class Changes:
                 is_renamed = found["links"] == 1 and (found["owner"] == submitter() or is_carried)
             else:
                 # `cp -a` onto an old file looks like a rename, unless no other file can have been its target.
-                is_no_copy = linked == {file.origin} and not attribute("upper" / file.path, ALONE)
-                is_renamed = found["links"] == 1 or not file.old or is_no_copy
+                is_no_copy = (not file.old or linked == {file.origin}) and not attribute("upper" / file.path, ALONE)
+                is_renamed = found["links"] == 1 or is_no_copy
             if is_renamed:
                 sources[file.path] = source
             else:

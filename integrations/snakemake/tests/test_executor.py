@@ -624,6 +624,7 @@ def test_a_file_that_is_renamed_to_a_vacated_name_and_changed_keeps_its_group(wo
         "cp -a b c; mv c a",
         "cp -a b a; rm b; mv a c",
         "mv c a",
+        "cp -a a c; rm a; mv c n; echo new > n",
         "ln -f b a",
         "ln -f a b; printf + >> b",
         "rm a; cp -a b a",
