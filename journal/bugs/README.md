@@ -327,6 +327,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
+| [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stays up to date though a task saw another's mode on a file that the job made (open) |
 | [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stays up to date after a new hard link, or a new mode of what it read in a snapshot (open) |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |

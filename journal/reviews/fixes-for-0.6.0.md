@@ -10,7 +10,7 @@ About 525 faults under a checker of their own lost no confirmed commit. Each are
 | namenodes | 5 (2), 1 (1) |
 | blocks and snapshots | 4 (1) |
 | the mount | 12 (9), 4 (4) |
-| jobs and scripts | 4 (4) |
+| jobs and scripts | 4 (4), 2 (0) |
 | backups and moving data | 7 (5) |
 | Python, Snakemake and Spark | 9 (9), 7 (4) |
 
@@ -29,6 +29,7 @@ These tests were never seen to fail without their fixes:
 - `a_new_coordinator_lends_no_room_before_it_has_measured_any`
 - `so_does_a_submission_that_is_on_its_way`, and those of write tickets without a warrant
 - `an_import_whose_every_batch_is_refused_exits_1`, and the unreadable pack of `--afresh`
+- the last three of Python's caches and Snakemake
 - that no copy goes while fragments are crowded, and that `cluster start` waits for a dying node
 
 ## Leads with no script
