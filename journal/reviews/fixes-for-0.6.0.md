@@ -32,6 +32,19 @@ These tests were never seen to fail without their fixes:
 - the last three of Python's caches and Snakemake
 - that no copy goes while fragments are crowded, and that `cluster start` waits for a dying node
 
+## The night
+
+`pactfs bench night --troubled`, built with the profile `quick`, ran alternately on an idle machine of 32 cores. All 40 outputs were right in every run.
+
+| program | seconds | median | longest write stall, s |
+|---|---|---|---|
+| `caa620de` | 11.5, 10.8, 9.9, 9.1, 10.7 | 10.7 | 0.96, 0.98, 0.39, 0.27, 0.72 |
+| `04ef8b9f` | 9.2, 13.8, 12.6, 12.6, 11.6 | 12.6 | 0.30, 1.37, 0.93, 0.98, 1.25 |
+
+That is 18% slower, where [0.5.0](fixes-for-0.5.0.md#the-night) was 16%. The cause is still not known.
+
+`verify/upgrade` passed from `0435bf22` to a debug build of `92ab8fa7`.
+
 ## Leads with no script
 
 - A file that is written both before and under a lock may lose the earlier write too after a pause, with an error.
