@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 pub mod accounts;
+mod answer;
 pub mod audit;
 mod backoff;
 pub mod batch;

@@ -1,4 +1,4 @@
-//! The operations of a transaction, and their answers.
+//! The operations of a transaction.
 //!
 //! Operations name files by path and bytes by the blocks that hold them; the bytes themselves go to datanodes.
 //! The same operations on the same snapshot always have the same effect, which is what lets a client resume a
@@ -9,19 +9,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+pub use crate::answer::{
+    Answer, Entry, Extent, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Revalidation, Stat,
+};
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
 use crate::format::{StandIn, encode_with_stand_ins};
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
-use crate::quota::{FolderQuotaReport, Limit, QuotaSubject, TreeTotals};
-use crate::schedules::{Cadence, Schedules};
-use crate::snapshots::{ChangeCursor, ChangedInodes};
-use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
-use crate::used_rows::{BytesVersion, Occupant, UsedRows};
-use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TaskLabel, TxnId};
+use crate::quota::{Limit, QuotaSubject};
+use crate::schedules::Cadence;
+use crate::snapshots::ChangeCursor;
+use crate::{Error, FsPath, InodeId, Position, Result, TaskLabel};
 
 /// No file reaches past this offset.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
@@ -553,233 +553,4 @@ pub struct Piece {
     pub block_index: u32,
     pub offset: u32,
     pub bytes: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
-    Done,
-    Stat(Stat),
-    Listing(Listing),
-    Located(Located),
-    /// Empty if there is none.
-    Note(Bytes),
-    Snapshots(Vec<NamedSnapshot>),
-    Path(FsPath),
-    Revalidation(Revalidation),
-    Xattrs(Xattrs),
-    /// Nothing, if they are too many.
-    Rows(Option<Box<UsedRows>>),
-    /// Since format 4.
-    FolderQuotas(Vec<FolderQuotaReport>),
-    /// Since format 4.
-    Totals(Option<TreeTotals>),
-    /// Since format 4.
-    Schedules(Schedules),
-    /// Since format 4.
-    Changed(ChangedInodes),
-}
-
-/// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at
-/// commit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revalidation {
-    pub inode: InodeId,
-    pub size: u64,
-    /// The position that was asked about, or a later one if the coordinator cannot tell so far back.
-    pub after: Position,
-    /// Every byte that the file had at any position since `after`, and that was overwritten or cut off up to the
-    /// snapshot.
-    pub overwritten: Vec<Range<u64>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stat {
-    pub inode: InodeId,
-    pub kind: Kind,
-    /// Zero for a folder.
-    pub size: u64,
-    pub mode: u16,
-    pub owner: String,
-    pub group: String,
-    pub copies: u8,
-    /// What a symbolic link points at.
-    pub target: Option<String>,
-    /// The snapshot's, but a change to it causes no conflict. The same goes for the other times of modification: `ctime_ns`,
-    /// and whatever a change of a folder's names sets, which is its `atime_ns` and the batches below.
-    pub mtime_ns: i64,
-    /// When its bytes, names, attributes or count of links last changed.
-    pub ctime_ns: i64,
-    /// When it was made, unless this has been set. Reading does not change it.
-    pub atime_ns: i64,
-    pub links: u32,
-    /// The last batch that changed a file's bytes or a folder's names since it was made. Unlike `mtime_ns` nobody
-    /// can set it, so it tells whether anything changed between some position and the snapshot. A file that was made with a
-    /// note starts at the batch that made it.
-    pub changed: Position,
-    /// The transaction that made that change, or else the one that made it. A batch holds many.
-    pub changed_by: TxnId,
-    /// If one job's tasks made the latest changes, what `changed` was before the first of those. Otherwise `changed`.
-    pub changed_before_job: Position,
-    /// No change after this batch has done anything but append. In format 1 it is `changed`.
-    pub rewritten: Position,
-    /// How many edits the transaction that asks has made to the file, other than after [`Op::ExpectOpen`].
-    pub edits: u32,
-    #[serde(with = "crate::format::Since::<4>")]
-    pub coding: Coding,
-}
-
-impl Stat {
-    pub fn file_version(&self) -> FileVersion {
-        FileVersion { by: self.changed_by, edits: self.edits }
-    }
-
-    /// Whether the file has at most been appended to since a snapshot showed it as `older`.
-    pub fn continues(&self, older: &Self) -> bool {
-        self.edits == older.edits && self.rewritten <= older.changed && older.changed <= self.changed
-    }
-
-    pub fn occupant(&self) -> Occupant {
-        let Self { changed, changed_by, changed_before_job, .. } = *self;
-        Occupant::new(self.inode, self.kind, &self.target, BytesVersion { changed, changed_by, changed_before_job })
-    }
-
-    /// Text that differs whenever the bytes of a file may, whatever has been done to its size and its times. A folder's
-    /// says nothing of its names, which only a listing reads.
-    pub fn version(&self) -> String {
-        let (changed, by) =
-            if self.kind == Kind::Dir { (0, self.inode.txn) } else { (self.changed.0, self.changed_by) };
-        // The time tells the edits of this transaction from as many of another.
-        let own_edits = if self.edits == 0 { String::new() } else { format!("-{}-{}", self.edits, self.ctime_ns) };
-        format!("{}-{changed}-{by}{own_edits}", self.inode)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listing {
-    pub entries: Vec<Entry>,
-    /// Whether names may follow the last one here.
-    pub more: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    pub name: String,
-    pub kind: Kind,
-    pub inode: InodeId,
-    pub stat: Option<Stat>,
-    pub note: Option<Bytes>,
-}
-
-/// Where the bytes from the offset asked for up to `end` are. What no extent covers reads as zeros.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Located {
-    pub end: u64,
-    /// Whether the file ended before the range did.
-    pub end_of_file: bool,
-    /// In order, and cut to the range.
-    pub extents: Vec<Extent>,
-    pub blocks: Vec<LocatedBlock>,
-    pub version: ReadVersion,
-}
-
-/// Which file a read has found, and how far its transaction had edited that. Nothing else can change what a
-/// transaction reads, so this tells whether two of its reads are of one version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReadVersion {
-    pub inode: InodeId,
-    /// How many edits the transaction has made to the file.
-    pub edits: u32,
-    /// The last of them, from 1, that overwrote or cut off any of the range that was read. Zero if none did.
-    pub last_rewrite: u32,
-}
-
-impl ReadVersion {
-    /// The version of a file that the transaction has not edited.
-    pub fn unedited(inode: InodeId) -> Self {
-        Self { inode, edits: 0, last_rewrite: 0 }
-    }
-
-    /// Whether this read has found the bytes that the file had at an earlier one, or bytes that were appended to them.
-    pub fn continues(self, earlier: Self) -> bool {
-        self.inode == earlier.inode && self.last_rewrite <= earlier.edits
-    }
-}
-
-impl Located {
-    /// Whether extents hold all of the `length` bytes that were asked for, with no hole and no end of the file.
-    pub fn is_solid(&self, length: u64) -> bool {
-        length > 0 && self.extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>() == length
-    }
-
-    /// Lets `bearer` read the bytes of the extents, and no others of their blocks.
-    pub fn sign_tickets(&mut self, key: &Key, bearer: Bearer, validity: Validity) {
-        let range_of =
-            |extent: &Extent| (extent.block, extent.block_offset..extent.block_offset.saturating_add(extent.bytes));
-        let mut ranges = Vec::from_iter(self.extents.iter().map(range_of));
-        ranges.sort_unstable_by_key(|(block, range)| (*block, range.start));
-        for some in ranges.chunk_by(|a, b| a.0 == b.0).flat_map(|of_block| of_block.chunks(TICKET_RANGES_MAX)) {
-            let block = &mut self.blocks[some[0].0 as usize];
-            let ranges = some.iter().map(|(_, range)| range.clone()).collect();
-            block.tickets.push(key.sign(ReadTicket { block: block.id, ranges, bearer, validity }));
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub file_offset: u64,
-    pub bytes: u32,
-    /// An index into [`Located::blocks`].
-    pub block: u32,
-    pub block_offset: u32,
-}
-
-/// A block of the reading transaction itself has no `bytes` and no `datanodes` here: its client knows them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LocatedBlock {
-    pub id: BlockId,
-    pub bytes: u32,
-    pub datanodes: SmallVec<[NodeName; 3]>,
-    /// Those of `datanodes` that the coordinator takes to be down. A reader tries them last.
-    pub down: Vec<NodeName>,
-    /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
-    pub unlisted: Vec<NodeName>,
-    /// For exactly the bytes that the extents name. The namespace leaves this, `down` and `unlisted` empty, and the
-    /// coordinator fills them in before it answers.
-    pub tickets: Vec<Signed<ReadTicket>>,
-    /// Those of `datanodes` that have only a fragment, each after its number. Any of them serves any range, by asking the
-    /// others, so a reader that ignores this is only slower.
-    #[serde(with = "crate::format::Since::<4>")]
-    pub fragments: Vec<(u8, NodeName)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NamedSnapshot {
-    pub name: String,
-    pub position: Position,
-    pub owner: String,
-    pub created_ms: u64,
-    /// When an ordinary user's is deleted.
-    pub expires_ms: Option<u64>,
-    /// The submitter, if it holds a job's input.
-    pub only_for: Option<String>,
-    /// The schedule that made it, and that may delete it.
-    #[serde(with = "crate::format::Since::<4>")]
-    pub schedule: Option<String>,
-}
-
-impl NamedSnapshot {
-    pub fn check_open_to(&self, user: &crate::User) -> Result<(), Error> {
-        let name = &self.name;
-        match self.only_for.as_ref().filter(|&only| *only != user.name && !user.superuser) {
-            None => Ok(()),
-            Some(submitter) => {
-                Err(Error::denied(format!("snapshot {name} holds the input of a job, and is only for {submitter}")))
-            }
-        }
-    }
-
-    pub fn has_expired(&self, now_ms: u64) -> bool {
-        self.expires_ms.is_some_and(|expires_ms| expires_ms <= now_ms)
-    }
 }
