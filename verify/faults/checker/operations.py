@@ -45,7 +45,7 @@ def check_revocations(history: History) -> Breaches:
 
 def check_upgrade(history: History) -> Breaches:
     for event in history.events["finalize"]:
-        if (event["code"], event["format"]) != ((1, 1) if event["old"] else (0, 6)):
+        if (event["code"], event["format"]) != ((1, 1) if event["old"] else (0, 7)):
             yield "upgrade", f"`finalize` went wrong: {event}"
     if history.events["operations_begun"]:
         errors = {it["error"] for event in history.events["quota"] for it in event["tries"]}

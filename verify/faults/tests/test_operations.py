@@ -35,6 +35,6 @@ class Operations(Case):
         self.check("revoked", event("revoked_key", user="leaver", code=0))
 
     def test_an_upgrade_is_finalized_only_when_every_node_has_it(self) -> None:
-        self.check("", event("finalize", old=["dn1"], code=1, format=1), event("finalize", old=[], code=0, format=6))
+        self.check("", event("finalize", old=["dn1"], code=1, format=1), event("finalize", old=[], code=0, format=7))
         self.check("upgrade", event("finalize", old=["dn1"], code=1, format=2))
         self.check("upgrade", event("finalize", old=[], code=1, format=1))

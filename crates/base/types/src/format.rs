@@ -84,7 +84,7 @@ pub struct Formats {
 
 impl Formats {
     /// Those of this program.
-    pub const KNOWN: Self = Self { oldest: Format(1), newest: Format(6) };
+    pub const KNOWN: Self = Self { oldest: Format(1), newest: Format(7) };
 
     pub fn contains(self, format: Format) -> bool {
         (self.oldest..=self.newest).contains(&format)
