@@ -53,6 +53,8 @@ The first would catch such a client that committed twice in that half second.
 A block is found by the datanode's inventory, so this alarm may come after the older rows have served for a while. 
 At first, ids beyond the leap raised no alarm. We took that for a matter of wrong clocks, but the first trial with the real 0.1.0 met it: leaps within one second land in any order. A coordinator that meets such an id now leaps over it.
 
+The second option has [since been built](bugs/last-blocks-are-deleted-after-a-rollback.md), for commits of new blocks.
+
 ## When a coordinator is cold
 
 A coordinator that might have older rows must hear the datanodes before it commits. "Might" was first a fact about its process: it had not served since it started. But an evicted namenode that runs on has served, and

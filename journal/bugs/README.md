@@ -16,6 +16,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [admin-moves-users-folder-out-of-closed-one](admin-moves-users-folder-out-of-closed-one.md) | A user's link led an administrator to move that user's folder out of another's closed one |
 | [admin-reads-follow-users-link](admin-reads-follow-users-link.md) | A user's link led an administrator to read another's closed file |
 | [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
+| [administration-leaves-no-audit-line](administration-leaves-no-audit-line.md) | Some of an administrator's changes left no line in the audit log |
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
 | [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
@@ -209,7 +210,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failing-user-database-turns-owners-into-numbers](failing-user-database-turns-owners-into-numbers.md) | A failing user database turned owners into numbers |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
-| [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolong a dead mount's lease (open) |
+| [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolonged a dead mount's lease |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
@@ -220,7 +221,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
-| [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflict (open) |
+| [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflicted |
 | [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
 | [flock-on-a-folder-is-granted-twice](flock-on-a-folder-is-granted-twice.md) | Two mounts both grant a `flock` on a folder (open) |
 | [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree took a folder past its quota |
@@ -275,7 +276,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-log-jams-a-wal-database](full-log-jams-a-wal-database.md) | A log that could not commit jammed a WAL database |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
-| [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's job makes the removal of many files by name fail (open) |
+| [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
 | [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
@@ -318,7 +319,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import takes attributes from a draft of `cp --at -r` (open) |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
-| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node join` or `node retire`, writes wait and the command cannot be run again (open) |
+| [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open) |
+| [interrupted-join-of-a-namenode](interrupted-join-of-a-namenode.md) | After a power cut during `node join`, the command could not be run again |
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
@@ -351,7 +353,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starved beside a busy rival |
 | [large-read-never-ends-on-slow-link](large-read-never-ends-on-slow-link.md) | One large read over a slow link never ended |
 | [large-records-swell-scheduler](large-records-swell-scheduler.md) | Reading a job's large records took nearly all the memory that its test allows |
-| [last-blocks-are-deleted-after-a-rollback](last-blocks-are-deleted-after-a-rollback.md) | A rollback that no running datanode can tell of raises no alarm (open) |
+| [last-blocks-are-deleted-after-a-rollback](last-blocks-are-deleted-after-a-rollback.md) | A rollback of the last half second deleted its blocks with no alarm |
 | [last-commits-are-cut-in-silence](last-commits-are-cut-in-silence.md) | A namenode rejoins without its last confirmed commit, and `status` is silent |
 | [last-copy-goes-beside-crowded-fragments](last-copy-goes-beside-crowded-fragments.md) | The last copy went while two fragments shared a machine |
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
@@ -482,6 +484,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [one-open-makes-two-files](one-open-makes-two-files.md) | One `open` with `O_EXCL` made two files |
 | [one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md) | One datanode behind a slow link held up every reader and writer |
 | [one-user-fills-a-nodes-memory](one-user-fills-a-nodes-memory.md) | One user could make any node as large as he liked |
+| [one-user-fills-the-namenodes-for-all](one-user-fills-the-namenodes-for-all.md) | One user who filled the namenodes stopped everybody's writes |
 | [open-file-loses-its-name](open-file-loses-its-name.md) | An open file went stale though nobody had touched its name |
 | [open-file-stays-stale](open-file-stays-stale.md) | An open file could keep its old bytes for good |
 | [open-folders-empty-anothers-listing](open-folders-empty-anothers-listing.md) | One task's open folders made another's glob of `data` come out empty |
@@ -574,16 +577,19 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [relinked-writer-loses-its-name](relinked-writer-loses-its-name.md) | A file that was put in place by `link` lost that name to eight others |
 | [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that made a link above its job's output again, unchanged, was refused |
 | [remount-runbook-loses-new-writes](remount-runbook-loses-new-writes.md) | The runbook for an unmounted disk threw away what had been written since |
+| [removals-are-refused-for-an-estimate](removals-are-refused-for-an-estimate.md) | On full namenodes, removals were refused for room that earlier ones had not taken |
 | [removals-fill-namenodes-for-good](removals-fill-namenodes-for-good.md) | Removing files that a snapshot saw filled the namenodes so far that the snapshot could not be deleted |
 | [removed-file-gets-committed](removed-file-gets-committed.md) | A file that was removed while open was committed under a hidden name |
 | [removed-file-refuses-writes](removed-file-refuses-writes.md) | A scratch file that was removed while open stopped taking writes |
 | [removed-file-shows-a-hole](removed-file-shows-a-hole.md) | The reader of a removed file saw zeros where another had written |
 | [removed-folder-hides-anothers-change](removed-folder-hides-anothers-change.md) | A job that had seen two states of a folder was called up to date, if it then removed that folder |
+| [removed-folders-quota-binds-a-linked-file](removed-folders-quota-binds-a-linked-file.md) | A removed folder's quota still bound a file that had another name |
 | [removed-link-closes-file-in-snapshot](removed-link-closes-file-in-snapshot.md) | Removing a second link closed an open file in a snapshot |
 | [removed-link-shares-another-jobs-part](removed-link-shares-another-jobs-part.md) | A task could keep a second name for another job's part |
 | [removed-lock-file-still-shows-a-link](removed-lock-file-still-shows-a-link.md) | A removed lock file still showed a link |
 | [removed-log-fails-script](removed-log-fails-script.md) | Removing a running script's log failed it |
 | [removed-log-fails-sqlites-commit](removed-log-fails-sqlites-commit.md) | A removed log failed SQLite's commit |
+| [removed-newest-audit-file-leaves-no-gap](removed-newest-audit-file-leaves-no-gap.md) | Removing the audit log's newest file left no gap |
 | [removed-queue-returns-open-to-all](removed-queue-returns-open-to-all.md) | A removed queue came back open to all |
 | [removed-schedules-snapshots-are-shed](removed-schedules-snapshots-are-shed.md) | Full disks cost the snapshots of a removed schedule |
 | [removed-system-folder-mixes-up-jobs](removed-system-folder-mixes-up-jobs.md) | After an administrator removed `/.pactfs`, a job published another's output |
@@ -603,7 +609,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-after-ignores-folders-copies](repeated-after-ignores-folders-copies.md) | A job that named another twice in `after` ignored its folder's copies |
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
-| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlives a restore that is given up (open) |
+| [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlived a restore that was given up |
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
@@ -640,6 +646,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [retire-loses-a-commit-in-silence](retire-loses-a-commit-in-silence.md) | `node retire` could lose a confirmed commit if one namenode was on an older disk |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
+| [retired-namenodes-audit-lines-vanish-with-no-gap](retired-namenodes-audit-lines-vanish-with-no-gap.md) | A retired namenode's lines left the audit log with no gap |
 | [retried-wal-connection-corrupts-the-database](retried-wal-connection-corrupts-the-database.md) | A WAL connection that tried again ruined its database |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
 | [returning-copies-displace-good-ones](returning-copies-displace-good-ones.md) | The unread copies of a returning datanode took the place of good ones |
@@ -656,9 +663,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
 | [rm-takes-a-final-dot](rm-takes-a-final-dot.md) | `rm -r /results/.` removed the folder |
 | [rollback-goes-unnoticed](rollback-goes-unnoticed.md) | Namenodes on old disks serve old rows while no datanode runs |
+| [rollback-lets-a-revoked-user-in-by-a-mount](rollback-lets-a-revoked-user-in-by-a-mount.md) | During a rollback, a revoked user could read through a mount for all users |
 | [rollback-reruns-scripts-and-reuses-their-ids](rollback-reruns-scripts-and-reuses-their-ids.md) | After an accepted rollback a script ran again, and an id was given out twice |
-| [rollback-revives-a-nodes-key](rollback-revives-a-nodes-key.md) | A rollback that is accepted early revives revoked keys (open) |
+| [rollback-revives-a-nodes-key](rollback-revives-a-nodes-key.md) | A rollback that was accepted early revived revoked keys, and two datanodes could shut users out |
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
+| [rollback-that-no-datanode-heard-of](rollback-that-no-datanode-heard-of.md) | A rollback that no running datanode can tell of raises no alarm (open) |
 | [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reuses ids (open) |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
@@ -754,6 +763,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snapshots-are-shed-for-a-readers-bytes](snapshots-are-shed-for-a-readers-bytes.md) | Scheduled snapshots were shed for bytes that a reader kept |
 | [snapshots-are-shed-for-compressed-bytes](snapshots-are-shed-for-compressed-bytes.md) | Scheduled snapshots were shed for bytes that compress to nothing |
 | [snapshots-are-shed-for-no-gain](snapshots-are-shed-for-no-gain.md) | Scheduled snapshots were shed for bytes that another snapshot kept |
+| [snapshots-fill-the-disks-past-a-quota](snapshots-fill-the-disks-past-a-quota.md) | One user could fill the disks past his quota, through snapshots |
 | [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
@@ -811,6 +821,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
 | [task-takes-another-jobs-parts](task-takes-another-jobs-parts.md) | A job published without a part that another job's task had removed |
+| [tasks-first-appends-conflict](tasks-first-appends-conflict.md) | A task that appends to a missing file can lose a conflict (open) |
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
 | [tests-of-runs-need-a-roomy-disk](tests-of-runs-need-a-roomy-disk.md) | Two tests of shelved runs failed on a machine whose disk was nearly full |
@@ -859,7 +870,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
 | [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read (open) |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
-| [user-exhausts-a-node](user-exhausts-a-node.md) | One user can fill the disks past his quota, or exhaust a node's memory (open) |
+| [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
 | [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory used up its timeout |

@@ -1,10 +1,12 @@
-# On full namenodes, somebody else's job makes the removal of many files by name fail (open)
+# On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open)
 
-**Showed.** A user filled namenodes of 48 MiB, while another user's job ran that used none of her files. Removing her links of 4 KiB by name, 128 at a time, was then refused. With the job cancelled it was not.
+**Showed.** A user filled namenodes of 48 MiB. Then another user took a snapshot. Removing all her links of 4 KiB by name was refused after a third of them. With a job in its place all were removed, in three minutes.
 
-**Cause.** A job pins the whole filesystem. Removing what is pinned takes room, and is refused once half of the reserve is gone.
+**Cause.** A snapshot or a job pins every name. The store keeps an old version twice, by its key and by its end. So removing what is pinned takes as much room again, and is refused once half of the reserve is gone.
 
-**Fix.** [Removing whole trees](pinned-trees-use-up-the-room-for-removals.md) is mended. No reserve of a fixed size can take the removal of every pinned name. That would need one that grows with the rows, which has not been tried.
+**Fix.** [Removing whole trees](pinned-trees-use-up-the-room-for-removals.md) is mended, and so are [refusals that rested on an estimate](removals-are-refused-for-an-estimate.md).
+A pin must keep each row and also learn that it has gone, so no reserve of a fixed size can take the removal of every name. One that grows with the rows would have to be as large as they are.
+It would refuse new files on any cluster whose store fills over 40% of its disk, which now works. It has not been built.
 
 **Test.** [A script](../../bugs/open/full-namenodes-refuse-a-removal).
 

@@ -1,21 +1,25 @@
-# After a power cut during `node join` or `node retire`, writes wait and the command cannot be run again (open)
+# After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open)
 
-**Showed.** `node join` was killed after its first request, and every node was restarted. Writes waited for the newcomer, which had never run. `status` advised running the join again, which found no coordinator.
-A power cut during `node retire` of a dead namenode [also stopped writes](../runs/promise-checks.md), until `admin declare-lost`.
+**Showed.** A power cut during `node retire` of a dead namenode [stopped writes](../runs/promise-checks.md), until `admin declare-lost`. [The same for a join](interrupted-join-of-a-namenode.md) is fixed.
 
-**Cause.** A cold start waits for every namenode in the list, and changing the list needs a commit. The namenodes that run look the same whether or not one of them is on an older disk. If one is, the missing one may have the only copy of a commit.
+**Cause.** A cold start waits for every namenode in the list, and changing the list needs a commit.
 
-**Fix.** Two were built, and undone.
+**Why no protocol can go on by itself.** nn3 is dead, the view is nn1 and nn2, and the retirement has committed nothing, as in the script. Call those two disks S. Both histories end with nn1 and nn2 starting on S, and nn3 silent:
+
+1. The power fails.
+2. nn2 dies, and nn3 returns. nn1, nn3 and the arbiter form a view, as L2 of [the protocol](../../verify/model/PROTOCOL.md) promises, and confirm a commit. The power fails, and nn1 comes back on S. That is one old disk, which the guarantees allow.
+
+Arbiters have no disks, and datanodes need not have heard of that commit. So nothing that runs differs, and going on in the first loses a commit in the second.
+That leaves three choices: to wait for nn3 or for the operator's word, to forbid the view in the second, or to allow no old disk. The last two give up more than this bug costs.
 
 | option | verdict |
 |---|---|
-| The command declares the namenode lost that it is changing. | `node retire` [lost a commit](retire-loses-a-commit-in-silence.md). |
-| Only `node join` does, if the folder of keys has no file for the newcomer. | From an older copy of that folder it lost a commit too. |
-| Leave barred namenodes out of rule (c). | Unsafe: the others may have missed the list that admitted one. |
-| Both others record that it is out, and both must clear that before it is a member. | Left to try. It could then not rejoin while one of them is down. |
+| The command declares the namenode lost. | Built and undone: it [lost a commit](retire-loses-a-commit-in-silence.md). |
+| Leave barred namenodes out of rule (c). | Unsafe, since the others may have missed the list that admitted one. Nor is nn3 barred in S. |
+| Both others record that it is out, and both must clear that before it is a member. | It forbids the view in the second history. Any evicted namenode, even one that was only slow, could then not stand in for a member that dies, and writes would wait in plain double faults that they now ride out. |
 
-The fault check no longer declares anything lost itself, so a run with `--namenodes` can stall on this.
+The fault check declares nothing lost itself, so a run with `--namenodes` can stall on this.
 
-**Test.** Scripts for [a retirement](../../bugs/open/interrupted-change-of-namenodes) and [a join](../../bugs/open/interrupted-join-of-a-namenode).
+**Test.** [A script](../../bugs/open/interrupted-change-of-namenodes).
 
-**Found by.** [A review](../reviews/namenodes-and-totals.md), and the fault check on seed 18202.
+**Found by.** The fault check, on seed 18202.

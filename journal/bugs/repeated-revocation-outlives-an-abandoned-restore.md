@@ -1,15 +1,13 @@
-# A revocation outlives a restore that is given up (open)
+# A revocation outlived a restore that was given up
 
-**Showed.** After `user revoke` during a restore, and then putting the old disks back, datanodes refuse a key that `user list` calls good, and new ones.
+**Showed.** After `user revoke` during a restore, and then putting the old disks back, datanodes refused a key that `user list` called good, and new ones.
 
-**Cause.** Nodes' lists never shrink, and the old history never learns from them.
+**Cause.** Nodes' lists never shrink, and the old history never learnt from them.
 
-**Fix.** None was tried.
+**Fix.** The coordinator commits any revocation that a datanode [can prove](rollback-revives-a-nodes-key.md). So the user is revoked in the old history too, and a new key works.
 
-**Cost.** None.
+**Tried.** Committing whatever two datanodes remembered. That let two stolen datanodes' keys revoke any user, and was undone.
 
-**Test.** `bugs/open/repeated-revocation-outlives-an-abandoned-restore`.
-
-**Tried.** The coordinator committed, unasked, any revocation that two datanodes remembered. That mended this, but let two stolen datanodes' keys revoke any user, which is worse, so it was undone.
+**Test.** `a_datanode_that_returns_after_a_rollback_was_accepted_has_its_revocations_repeated`.
 
 **Found by.** An independent test of the fixes to backups and snapshots.

@@ -1,9 +1,15 @@
-# A rollback that is accepted early revives revoked keys (open)
+# A rollback that was accepted early revived revoked keys, and two datanodes could shut users out
 
-**Showed.** A rollback that is accepted before two datanodes have told of a later revocation revives that user's or node's key.
+**Showed.** A rollback that was accepted before two datanodes had told of a later revocation revived that user's or node's key. So did one to a namenode that had fallen behind and never restarted, since it kept only each datanode's first list. And with the keys of two datanodes, a false alarm stopped the reads of any user whom they called revoked.
 
-**Cause.** Datanodes' word is recorded only at the acceptance. Taking it later, unasked, would let stolen datanodes' keys revoke others.
+**Cause.** A datanode's list was only its word. So it took two, counted only at the acceptance, and could still be false.
 
-**Test.** [A script](../../bugs/open/rollback-revives-a-nodes-key).
+**Fix.** From format 7 namenodes sign each revocation with their master key, which no other node has. Datanodes store the signatures, and hand them back. One is proof, at any time: the namenodes turn that user away while a rollback is pending, and otherwise commit the revocation again.
+A list without signatures counts for nothing. Until the upgrade is finalized the old rule holds, since datanodes cannot store them.
+
+**Cost.** About 40 bytes for each revoked name, in each poll of a datanode.
+
+**Test.** `a_datanode_that_returns_after_a_rollback_was_accepted_has_its_revocations_repeated` and `datanodes_cannot_make_up_a_revocation_whether_or_not_they_raise_the_alarm`.
+The second replaces `datanodes_revoke_nobody_unless_an_administrator_accepts_a_rollback`, whose "false" lists were copies of a true one. It forges them, and tries them with and without an alarm, and after the acceptance.
 
 **Found by.** An independent test of the fixes to the namenodes.

@@ -4,7 +4,8 @@
 
 **Cause.** [Thinning](user-floods-the-audit-log.md) shares a user's room among the names of each folder. With more names than lines, it keeps a sample.
 
-**Fix.** None has been built. A bounded log must drop lines or refuse reads. A line for the folder that stands for those dropped would say more than the gap does, but not which file was read.
+**Fix.** None is possible in a bounded log that refuses no read. To say which of N files a user has read takes N bits, a user can make N as large as they like, and the log cannot know which file will be asked about.
+It must drop lines, and then it names the user in a gap; or it must refuse reads, which would stop a large job for reading many files. A line for the folder that stands for those dropped would say more than the gap does, but not which file was read.
 
 **Test.** [A script](../../bugs/open/wide-flood-hides-its-users-own-read).
 

@@ -85,25 +85,15 @@ class History:
 
 def check_answers(history):
     """Requests fail only in ways that a fault explains, and only a transaction that both reads and writes can conflict."""
-    made_by: dict[str, float] = collections.defaultdict(lambda: math.inf)
-    for txn in history.txns.values():
-        for path in _appended_lists(txn):
-            made_by[path] = min(made_by[path], txn.acknowledged)
     for txn in history.txns.values():
         if txn.failure and txn.failure["error"] not in FAULT_ERRORS | JUDGED_AS_WAITS:
             yield "progress" if txn.failure["error"] == "hung" else "serializable", f"{txn} got {txn.failure}"
         if txn.result == "conflict" and not txn.writes:
             yield "serializable", f"{txn} only read, yet lost a conflict"
-        # An append that has to make its file can conflict: see bugs/open/first-appends-conflict.
-        may_make_list = any(made_by[path] > txn.start for path in _appended_lists(txn))
-        if _is_blind(txn) and not may_make_list and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
+        if _is_blind(txn) and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
             yield "apart", f"{txn} lost a conflict, though it read nothing: {txn.ops}"
         if txn.purpose == "apart" and "conflict" in (txn.result, txn.failure and txn.failure["error"]):
             yield "apart", f"{txn} lost a conflict, though nobody else writes what it read: {txn.ops}"
-
-
-def _appended_lists(txn: Txn) -> list[str]:
-    return [op["path"] for op in txn.ops if op["op"] == "append" and "/lists/" in op["path"]]
 
 
 def _is_blind(txn: Txn) -> bool:

@@ -239,6 +239,7 @@ fn a_commit_that_lost_a_conflict_is_told_so_even_if_it_is_sent_again() {
     play(40, |world| async move {
         let (client, file) = (world.client(Role::User), path("/file"));
         let loser = client.begin().await.unwrap();
+        loser.stat(&file).await.unwrap_err();
         loser.write(&file, 0, "second".into()).await.unwrap();
         client.put(&file, "first".into()).await.unwrap();
 

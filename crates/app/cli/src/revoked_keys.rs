@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pactfs_net::{RevocationList, formats};
-use pactfs_types::accounts::Revocations;
-use pactfs_types::{Format, wire};
+use pactfs_types::{Format, Formats};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
 
-/// A BLAKE3 hash of the cluster's id and the list, and then the list. Since format 5.
+/// A BLAKE3 hash of the cluster's id and the list, and then the list. Since format 5. From format 7 its proofs follow.
 const REVOKED_KEYS_FILE: &str = "revoked-keys";
 /// For a disk that hangs.
 const READING_TIME_MAX: Duration = Duration::from_secs(2);
@@ -41,7 +40,7 @@ impl RevokedKeys {
             if let Ok(news) = timeout(LOOK_GAP, self.list.other_than(digest)).await {
                 digest = Some(news.digest());
             }
-            if formats::in_force() < Format(5) || self.list.remembered() == Revocations::default() {
+            if formats::in_force() < Format(5) || self.list.remembered().is_empty() {
                 continue;
             }
             saving.retain(|_, task| !task.is_finished());
@@ -57,18 +56,20 @@ impl RevokedKeys {
         }
     }
 
-    fn read(&self, folder: &Path) -> Option<Revocations> {
+    /// Remembers the list that is stored, and returns its bytes.
+    fn read(&self, folder: &Path) -> Option<Vec<u8>> {
         let content = std::fs::read(folder.join(REVOKED_KEYS_FILE)).ok()?;
         let (_, list) = content.split_first_chunk::<32>().filter(|(hash, list)| self.hash(list) == **hash)?;
-        wire::decode::<Revocations>(list).ok().inspect(|list| self.list.remember(list.clone()))
+        self.list.remember(Formats::KNOWN.newest.decode_row(list).ok()?);
+        Some(list.to_vec())
     }
 
     fn save(&self, folder: &Path) -> io::Result<()> {
-        let (stored, list) = (self.read(folder), self.list.remembered());
-        if stored.as_ref() == Some(&list) || !pactfs_datanode::has_filesystem(folder) {
+        let (stored, list) = (self.read(folder), formats::in_force().encode(&self.list.remembered()));
+        if stored.as_deref() == Some(&list) || !pactfs_datanode::has_filesystem(folder) {
             return Ok(());
         }
-        let (list, draft) = (wire::encode(&list), folder.join(format!("{REVOKED_KEYS_FILE}.new")));
+        let draft = folder.join(format!("{REVOKED_KEYS_FILE}.new"));
         let mut file = std::fs::File::create(&draft)?;
         file.write_all(&[self.hash(&list).as_bytes(), &list[..]].concat())?;
         file.sync_all()?;

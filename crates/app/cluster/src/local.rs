@@ -186,6 +186,14 @@ impl LocalCluster {
         self.start_stopped(std::slice::from_ref(node), &mut started).inspect_err(|_| _ = end(&started))
     }
 
+    /// Starts a namenode that has its file, though its join may not have got as far as the blueprint.
+    pub fn start_newcomer(mut self, name: NodeName, addr: String) -> Result<()> {
+        if self.blueprint.node(&name).is_err() {
+            self.blueprint.add(Role::Namenode, Some(name), Some(addr))?;
+        }
+        self.start(&name)
+    }
+
     /// As the loss of its machine would, so a worker's tasks end too. Returns once the node can be started again.
     pub fn kill(&self, name: &str) -> Result<()> {
         end(&self.running(name)?)

@@ -129,6 +129,8 @@ impl RevocationList {
                     host.sleep(REVOCATIONS_HOLD_TIME).await;
                 }
                 Ok(_) | Err(_) => {
+                    // It may come back as a newer release, and then have proofs for the same list.
+                    digest = None;
                     let is_known = self.0.known.read().is_some();
                     host.sleep(if is_known { gap } else { gap.min(FIRST_RETRY_GAP_MAX) }).await;
                     gap = RETRY_BACKOFF.after(gap);

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
+use crate::format::Since;
+use crate::ticket::{Claim, Key, Signed};
 use crate::{Error, Identity, KeyGeneration, NodeName, Result, Role, User, wire};
 
 /// A registered user.
@@ -61,6 +63,28 @@ pub enum Response {
 pub struct Revocations {
     pub users: BTreeMap<String, KeyGeneration>,
     pub nodes: BTreeMap<String, KeyGeneration>,
+    /// The namenodes' signature for each, with a key that no other node has. So they can believe whoever hands it back.
+    #[serde(with = "Since::<7>")]
+    pub proofs: BTreeMap<KeyHolder, Signed<Revocation>>,
+}
+
+/// Since format 7.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyHolder {
+    User(String),
+    Node(String),
+}
+
+/// Since format 7.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub holder: KeyHolder,
+    pub oldest_good: KeyGeneration,
+}
+
+/// Since format 7.
+impl Claim for Revocation {
+    const KIND: &'static str = "revocation";
 }
 
 impl Revocations {
@@ -84,9 +108,38 @@ impl Revocations {
                 *oldest_good = generation.max(*oldest_good);
             }
         }
+        for (holder, proof) in other.proofs {
+            if self.proofs.get(&holder).is_none_or(|ours| ours.claim.oldest_good < proof.claim.oldest_good) {
+                self.proofs.insert(holder, proof);
+            }
+        }
     }
 
-    /// Tells two lists apart.
+    pub fn signed(self, key: &Key) -> Self {
+        let users = self.users.iter().map(|(name, it)| (KeyHolder::User(name.clone()), *it));
+        let nodes = self.nodes.iter().map(|(name, it)| (KeyHolder::Node(name.clone()), *it));
+        let sign =
+            |(holder, oldest_good): (KeyHolder, _)| (holder.clone(), key.sign(Revocation { holder, oldest_good }));
+        Self { proofs: users.chain(nodes).map(sign).collect(), ..self }
+    }
+
+    /// Those that `key` has signed, without their proofs.
+    pub fn proved(&self, key: &Key) -> Self {
+        let mut proved = Self::default();
+        for Revocation { holder, oldest_good } in self.proofs.values().filter_map(|proof| key.verify(proof)) {
+            match holder {
+                KeyHolder::User(name) => proved.users.insert(name.clone(), *oldest_good),
+                KeyHolder::Node(name) => proved.nodes.insert(name.clone(), *oldest_good),
+            };
+        }
+        proved
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.users.is_empty() && self.nodes.is_empty()
+    }
+
+    /// Tells two lists apart, but for their proofs.
     pub fn digest(&self) -> u64 {
         u64::from_le_bytes(*blake3::hash(&wire::encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }

@@ -125,4 +125,7 @@ pub struct AuditPage {
     /// Oldest first. There may be none, though more pages follow.
     pub records: Vec<AuditRecord>,
     pub next: Option<AuditCursor>,
+    /// The namenodes whose logs are gone with them, and when each was retired, in milliseconds since 1970.
+    #[serde(with = "crate::format::Since::<7>")]
+    pub retired: Vec<(crate::NodeName, u64)>,
 }

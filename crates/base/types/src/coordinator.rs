@@ -9,6 +9,7 @@ use crate::datanode::DatanodeInfo;
 use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, Replicating};
 use crate::format::Since;
+use crate::history::CommitMark;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
 use crate::namenodes::{NamenodeChange, NamenodeList};
 use crate::op::{Located, Step, StepResult};
@@ -396,6 +397,9 @@ pub enum Executed {
     /// `results` is missing if an earlier copy of the request made the commit.
     Committed {
         results: Option<Vec<StepResult>>,
+        /// If the request had receipts.
+        #[serde(with = "crate::format::Since::<7>")]
+        mark: Option<Box<Signed<CommitMark>>>,
     },
     /// Send again, in order and without `commit`, the requests from number `from`, and then this one.
     Replay {
@@ -495,6 +499,9 @@ pub struct Room {
     /// The most that `growth_bytes` could become if rows were freed. The store gives no room back to the disk.
     #[serde(with = "crate::format::Since::<6>")]
     pub growth_bytes_max: i64,
+    /// Before they must be refused even to a user who has added little.
+    #[serde(with = "crate::format::Since::<7>")]
+    pub last_bytes: i64,
 }
 
 /// What reading the namenodes' disks showed.

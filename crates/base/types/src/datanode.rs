@@ -7,6 +7,7 @@ use crate::block_manager::StoredCopy;
 use crate::checksum::{BlockSum, Chunk};
 use crate::coding::Fragment;
 use crate::format::Since;
+use crate::history::CommitMark;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
 
@@ -65,6 +66,8 @@ pub enum Request {
     PutFragment(PutFragment),
     /// Since format 4. Answered by `Fragment`.
     GetFragment(GetFragment),
+    /// Since format 7. Answered by `Witnessed` once the mark is durable.
+    Witness(Signed<CommitMark>),
 }
 
 /// Since format 4. How the machines that read one block at once take its ranges from one another. Each range is at most a part,
@@ -271,6 +274,8 @@ pub enum Response {
         stored: StoredCopy,
         chunks: Vec<Chunk>,
     },
+    /// Since format 7.
+    Witnessed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

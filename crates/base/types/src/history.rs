@@ -1,11 +1,11 @@
 //! Marks of the namenodes' history, which datanodes keep so that a rollback of the namenodes is noticed.
 //!
-//! Orders and write tickets carry the coordinator's newest mark, and each report quotes those that the datanode has. A
-//! coordinator that lacks one of those commits deletes nothing, until an administrator has accepted the rollback.
+//! Orders, write tickets and the answers to commits carry the coordinator's newest mark, and each report quotes those that
+//! the datanode has. A coordinator that lacks one of those commits deletes nothing, until an administrator has accepted the rollback.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeName, Position};
+use crate::{Incarnation, NodeName, Position, Reign};
 
 /// The most marks that a datanode keeps. It needs one for each view since the coordinator last answered it.
 pub const MARKS_MAX: usize = 64;
@@ -27,6 +27,14 @@ pub struct HistoryMark {
     pub batch: BatchId,
     /// The coordinator's wall clock, in seconds since 1970. It is only shown to people.
     pub wall_clock_s: u64,
+}
+
+/// A mark that is no older than some commit of new blocks. Its client takes it to their datanodes before it tells anybody of that
+/// commit. Without it, those blocks would look like the ones of a writer who died just before. Since format 7.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitMark {
+    pub reign: Reign,
+    pub mark: HistoryMark,
 }
 
 /// A rollback that has been noticed, and not accepted. Since format 2.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::BlockSum;
-use crate::history::HistoryMark;
+use crate::history::{CommitMark, HistoryMark};
 use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +139,11 @@ pub struct Custody {
 /// Since format 4.
 impl Claim for Custody {
     const KIND: &'static str = "custody";
+}
+
+/// Since format 7.
+impl Claim for CommitMark {
+    const KIND: &'static str = "commit";
 }
 
 impl Claim for WriteTicket {

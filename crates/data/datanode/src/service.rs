@@ -13,6 +13,7 @@ use pactfs_types::datanode::{
     AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, GetFragment, Put, PutFragment, PutPart,
     Refusal, Request, Response,
 };
+use pactfs_types::history::CommitMark;
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;
@@ -71,6 +72,7 @@ impl BlockService {
                 Ok((response, body)) => Reply::with_body(Ok(response), body),
                 Err(refusal) => Reply::new(Err(refusal)),
             },
+            Request::Witness(mark) => Reply::new(self.witness_commit(&mark).await),
             Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
             Request::Crowd(request) => {
@@ -162,6 +164,11 @@ impl BlockService {
         let block = self.gate.admit_owner(ticket, bearer, self.host.now())?;
         self.witness.note_ticket(&ticket.claim).await;
         Ok(self.receipt(self.store.vouch(block).await?))
+    }
+
+    async fn witness_commit(&self, mark: &Signed<CommitMark>) -> Result<Response, Refusal> {
+        let is_durable = self.witness.note_commit(self.gate.commit_mark(mark)?).await;
+        is_durable.then_some(Response::Witnessed).ok_or(Refusal::Busy)
     }
 
     fn ask_after(&self, bearer: Bearer, ticket: &Signed<WriteTicket>) -> Result<Response, Refusal> {

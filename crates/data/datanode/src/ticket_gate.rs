@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_types::datanode::{BlockRange, DatanodeAddress, ReadPermit, Refusal};
+use pactfs_types::history::CommitMark;
 use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
 use pactfs_types::{BlockId, NodeName, Reign, TxnId};
 use parking_lot::Mutex;
@@ -162,6 +163,11 @@ impl TicketGate {
     /// The address that a datanode has given as its own.
     pub fn address<'a>(&self, signed: &'a Signed<DatanodeAddress>) -> Result<&'a str, Refusal> {
         self.key.verify(signed).map(|address| &*address.0).ok_or(Refusal::BadTicket)
+    }
+
+    /// Whoever shows it, and however late, it tells of a commit that was made.
+    pub fn commit_mark<'a>(&self, signed: &'a Signed<CommitMark>) -> Result<&'a CommitMark, Refusal> {
+        self.key.verify(signed).ok_or(Refusal::BadTicket)
     }
 
     /// What `bearer` may see of a range that it asks for.

@@ -3,17 +3,17 @@
 //! A ticket may come from a coordinator that has been rolled back, so its mark is only added to the others. Marks are
 //! dropped only when a coordinator has judged them, and answered with its own.
 //!
-//! No receipt is signed before a mark of its ticket's epoch is durable, which costs one fsync for each view. Otherwise
-//! nothing waits for the file. It is written after each report, which is enough if the process dies, and synced if the
-//! report's answer told of a commit of ours, or else every few seconds. It has two slots, and a sync moves on to the other. A start takes the marks of both, since an
-//! old mark does no harm.
+//! No receipt is signed before a mark of its ticket's epoch is durable, which costs one fsync for each view. A client also
+//! waits until the mark of its commit is, and those that wait together share one fsync. Otherwise the file is written after
+//! each report, which is enough if the process dies, and synced if the report's answer told of a commit of ours, or else every
+//! few seconds. It has two slots, and a sync moves on to the other. A start takes the marks of both, since an old mark does no harm.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::{Disk, Host};
-use pactfs_types::history::{HistoryMark, MARKS_MAX};
+use pactfs_types::history::{CommitMark, HistoryMark, MARKS_MAX};
 use pactfs_types::ticket::WriteTicket;
 use pactfs_types::{FilesystemId, Position, Reign, wire};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(5);
 pub struct Witness {
     state: Mutex<WitnessState>,
     wake_writer: Notify,
-    wake_puts: Notify,
+    wake_waiters: Notify,
 }
 
 #[derive(Default)]
@@ -39,9 +39,13 @@ struct WitnessState {
     ordered: (Reign, Position),
     /// A block here has been committed since the writer last looked.
     has_new_commit: bool,
-    epochs_met: u64,
-    /// The value of `epochs_met` that the last sync covered, or failed to.
-    epochs_synced: u64,
+    /// Counts the marks that must be durable before somebody is answered.
+    urgent: u64,
+    /// Its value when an epoch was last met for the first time.
+    at_last_epoch: u64,
+    /// The value that the last sync covered, or failed to.
+    synced: u64,
+    has_failed: bool,
 }
 
 impl WitnessState {
@@ -52,9 +56,16 @@ impl WitnessState {
             Some(known) if rank(&mark) > rank(known) => *known = mark,
             None if has_room => {
                 self.marks.push(mark);
-                self.epochs_met += 1;
+                self.urgent += 1;
+                self.at_last_epoch = self.urgent;
             }
             _ => {}
+        }
+    }
+
+    fn add_from_client(&mut self, reign: Reign, mark: HistoryMark) {
+        if reign != self.ordered.0 || mark.batch.position > self.ordered.1 {
+            self.add(mark);
         }
     }
 }
@@ -66,7 +77,7 @@ impl Witness {
         let ours = content.chunks(SLOT_BYTES).filter_map(decode).filter(|(theirs, _)| Some(*theirs) == filesystem);
         let mut state = WitnessState { filesystem, ..WitnessState::default() };
         ours.flat_map(|(_, marks)| marks).for_each(|mark| state.add(mark));
-        Self { state: Mutex::new(state), wake_writer: Notify::new(), wake_puts: Notify::new() }
+        Self { state: Mutex::new(state), wake_writer: Notify::new(), wake_waiters: Notify::new() }
     }
 
     pub fn marks(&self) -> Vec<HistoryMark> {
@@ -85,17 +96,30 @@ impl Witness {
 
     /// Resolves when a receipt may be signed for this ticket, which is authentic.
     pub async fn note_ticket(&self, ticket: &WriteTicket) {
-        let (reign, mark) = (ticket.validity.reign, ticket.mark);
-        let epochs_met = {
+        let urgent = {
             let mut state = self.state.lock();
-            if let Some(mark) = mark.filter(|mark| reign != state.ordered.0 || mark.batch.position > state.ordered.1) {
-                state.add(mark);
-            }
-            state.epochs_met
+            ticket.mark.into_iter().for_each(|mark| state.add_from_client(ticket.validity.reign, mark));
+            state.at_last_epoch
         };
+        self.until_synced(urgent).await;
+    }
+
+    /// Returns whether this mark, which is authentic, or a later one is durable.
+    pub async fn note_commit(&self, &CommitMark { reign, mark }: &CommitMark) -> bool {
+        let urgent = {
+            let mut state = self.state.lock();
+            state.add_from_client(reign, mark);
+            state.urgent += 1;
+            state.urgent
+        };
+        self.until_synced(urgent).await;
+        !self.state.lock().has_failed
+    }
+
+    async fn until_synced(&self, urgent: u64) {
         loop {
-            let written = self.wake_puts.notified();
-            if self.state.lock().epochs_synced >= epochs_met {
+            let written = self.wake_waiters.notified();
+            if self.state.lock().synced >= urgent {
                 return;
             }
             self.wake_writer.notify_one();
@@ -114,14 +138,14 @@ impl Witness {
         let (mut slot, mut sync_due, mut has_failed) = (0, host.now(), false);
         loop {
             self.wake_writer.notified().await;
-            let (filesystem, marks, epochs_met, epochs_synced) = {
+            let (filesystem, marks, urgent, is_awaited) = {
                 let mut state = self.state.lock();
                 if std::mem::take(&mut state.has_new_commit) {
                     sync_due = host.now();
                 }
-                (state.filesystem, state.marks.clone(), state.epochs_met, state.epochs_synced)
+                (state.filesystem, state.marks.clone(), state.urgent, state.urgent > state.synced)
             };
-            let syncs = marks != synced && (epochs_met > epochs_synced || host.now() >= sync_due);
+            let syncs = marks != synced && (is_awaited || host.now() >= sync_due);
             if let Some(filesystem) = filesystem.filter(|_| syncs || marks != written) {
                 let (disk, content) = (disk.clone(), encode(filesystem, &marks));
                 match host.blocking(move || write(&*disk, slot, &content, syncs)).await {
@@ -134,8 +158,10 @@ impl Witness {
                     Err(error) => tracing::warn!(%error, "cannot record how far the namenodes have got"),
                 }
             }
-            self.state.lock().epochs_synced = epochs_met;
-            self.wake_puts.notify_waiters();
+            let mut state = self.state.lock();
+            (state.synced, state.has_failed) = (urgent, has_failed);
+            drop(state);
+            self.wake_waiters.notify_waiters();
         }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) fn page(segments: &LogSegments, search: &AuditSearch, formatted_ms: u
         records.insert(0, gap(cursor.at_ms.min(segment.begun_ms), segment.begun_ms, DROPPED));
     }
     records.retain_mut(|record| narrow(record, search));
-    AuditPage { records, next: next.map(|segment| AuditCursor { segment, at_ms: last_ms }) }
+    AuditPage { records, next: next.map(|segment| AuditCursor { segment, at_ms: last_ms }), retired: Vec::new() }
 }
 
 /// Leaves in a record what the search asks for, and says whether that is anything.

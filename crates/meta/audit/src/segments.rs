@@ -67,14 +67,15 @@ impl LogSegments {
         disk.create_folder(FOLDER)?;
         disk.sync_folder("")?;
         let measure = |segment: Segment| Ok(Segment { bytes: disk.open(&segment.name())?.size()?, ..segment });
-        let mut all = disk
+        let mut all: VecDeque<_> = disk
             .list(FOLDER)?
             .iter()
             .filter_map(|name| Segment::named(name))
             .map(measure)
             .collect::<io::Result<_>>()?;
         let bytes_max = disk.space().map_or(bytes_max, |space| bound_on(space.total_bytes, bytes_max));
-        let open = begin_segment(&*disk, &mut all, started_ms)?;
+        let number = all.back().map_or(0, |last| first_number_after(&*disk, last));
+        let open = begin_segment(&*disk, &mut all, number, started_ms)?;
         Ok(Self { disk, bytes_max, all, open, thinned_until_ms: 0 })
     }
 
@@ -149,7 +150,8 @@ impl LogSegments {
     /// The successor comes first, so that whenever we crash the last segment has no seal.
     fn rotate(&mut self, now_ms: u64) -> io::Result<()> {
         let (place, seal) = (self.all.len() - 1, frame::seal());
-        let full = std::mem::replace(&mut self.open, begin_segment(&*self.disk, &mut self.all, now_ms)?);
+        let number = self.last().number + 1;
+        let full = std::mem::replace(&mut self.open, begin_segment(&*self.disk, &mut self.all, number, now_ms)?);
         full.write_at(self.all[place].bytes, &seal)?;
         self.all[place].bytes += seal.len() as u64;
         full.sync()
@@ -233,9 +235,24 @@ pub fn bound_on(disk_bytes: u64, bytes_max: u64) -> u64 {
     bytes_max.min(disk_bytes / DISK_SHARE)
 }
 
-fn begin_segment(disk: &dyn Disk, all: &mut VecDeque<Segment>, begun_ms: u64) -> io::Result<Arc<dyn File>> {
-    let segment =
-        Segment { number: all.back().map_or(0, |last| last.number + 1), begun_ms, bytes: 0, bytes_by_user: None };
+/// If `last` is sealed, its successor has been removed. That one's number stays unused, and so marks the gap.
+fn first_number_after(disk: &dyn Disk, last: &Segment) -> u64 {
+    let content = disk.open(&last.name()).and_then(|file| file.read_all()).unwrap_or_default();
+    let mut unread = &content[..];
+    frame::take_records(&mut unread);
+    let Some(after_seal) = unread.strip_prefix(&frame::seal()[..]) else { return last.number + 1 };
+    // A damaged number must not use up the rest.
+    let named = after_seal.try_into().map(u64::from_le_bytes).ok().filter(|&number| number < u32::MAX.into());
+    named.unwrap_or(0).max(last.number + 1) + 1
+}
+
+fn begin_segment(
+    disk: &dyn Disk,
+    all: &mut VecDeque<Segment>,
+    number: u64,
+    begun_ms: u64,
+) -> io::Result<Arc<dyn File>> {
+    let segment = Segment { number, begun_ms, bytes: 0, bytes_by_user: None };
     let file = disk.create(&segment.name())?;
     disk.sync_folder(FOLDER).inspect_err(|_| _ = disk.remove(&segment.name()))?;
     all.push_back(segment);

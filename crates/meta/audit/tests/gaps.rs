@@ -64,6 +64,20 @@ async fn a_crash_and_a_new_disk_each_leave_a_gap() {
 }
 
 #[tokio::test]
+async fn a_newest_segment_that_was_removed_leaves_a_gap() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = start(folder.path());
+    (0..200).for_each(|number| read(&log, format!("/{number}")));
+    assert_eq!(all(&log, LATER).await.len(), 200);
+    drop(log);
+    let [_, .., newest] = &segments(folder.path())[..] else { panic!("it has one segment") };
+    std::fs::remove_file(newest).unwrap();
+    let log = start(folder.path());
+    read(&log, "/later");
+    assert!(all(&log, LATER).await.ends_with(&["gap".into(), "/later".into()]));
+}
+
+#[tokio::test]
 async fn the_oldest_records_go_to_keep_the_bound_and_tampering_shows() {
     let folder = tempfile::tempdir().unwrap();
     let log = start(folder.path());

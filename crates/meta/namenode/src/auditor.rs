@@ -16,6 +16,8 @@ use pactfs_types::namenodes::NamenodeChange;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, SYSTEM_FOLDER};
 use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, block_manager};
 
+const DRAINED_WORKERS: &str = "/.pactfs/jobs/drained/";
+
 #[derive(Clone)]
 pub(crate) struct Auditor {
     pub log: Arc<AuditLog>,
@@ -70,6 +72,14 @@ impl Auditor {
         }
     }
 
+    /// Records an administrator's request that may yet take effect, though it will get no answer that says so.
+    pub fn note_administration_in_doubt(&self, peer: &Identity, described: String) {
+        if !self.log.is_repeat((&described, "in doubt")) {
+            let access = Access { detail: Some(described), ..Access::new(AuditAction::Request) };
+            self.log.record(Actor { user: peer.name.clone(), ..Actor::default() }, AuditOutcome::InDoubt, vec![access]);
+        }
+    }
+
     /// Records the refusal of a whole request. `user` is given if `peer` may be acting for another.
     pub fn note_refusal(&self, peer: &Identity, user: Option<&User>, described: Option<String>, refusal: &Error) {
         let requester = Requester { peer, txn: None, snapshot: None };
@@ -93,10 +103,11 @@ impl Auditor {
     }
 }
 
-/// A scheduler's lease and its records of jobs would drown all else.
+/// A scheduler's lease and its records of jobs would drown all else. But its record of a drained worker is an administrator's order.
 fn is_bookkeeping(access: &Access) -> bool {
+    let is_order = |path: &str| path.starts_with(DRAINED_WORKERS);
     match access.path {
-        Some(_) => access.paths().all(|path| is_within(&path[1..], SYSTEM_FOLDER)),
+        Some(_) => access.paths().all(|path| is_within(&path[1..], SYSTEM_FOLDER) && !is_order(path)),
         None => access.detail.as_ref().is_some_and(|name| name.starts_with(JOB_SNAPSHOT_PREFIX)),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! `takeover.rs` builds it. It is dropped when this namenode is deposed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use pactfs_block_manager::BlockManager;
@@ -44,6 +44,8 @@ pub(crate) struct Coordinator {
     pub reserve: Arc<DiskReserve>,
     pub revocations: Arc<StoredRevocations>,
     pub overdrafts: parking_lot::RwLock<Overdrafts>,
+    /// By user, what pins keep of their removed files, if that is much beside the room that is left.
+    pub hoards: parking_lot::RwLock<BTreeMap<String, u64>>,
     pub auditor: Auditor,
     pub sessions: Sessions,
     pub allowances: Allowances,
@@ -83,6 +85,7 @@ impl Coordinator {
     /// Waits until a transaction's request may begin. Those that commit and those that only run steps queue apart.
     pub async fn admit(&self, applicant: Applicant<'_>, user: &User, commits: bool) -> Result<Permit, Refusal> {
         self.check_witnessed()?;
+        self.revocations.check_user(user)?;
         if commits {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;

@@ -1,10 +1,12 @@
-//! Admission control by disk space: a reserve on the namenodes' disks that only removals and the system's upkeep may use.
+//! Admission control by disk space: a reserve on the namenodes' disks for removals and the system's upkeep.
 //!
 //! A removal is a commit like any other, so on a full disk it could not be made, and nobody could free anything. The
 //! coordinator therefore asks the members each second how much room they have, and charges each commit against that
 //! until it asks again. It goes by the second roomiest, since two members can go on alone: one whose disk is smaller, or
 //! is filled by something else, is evicted as before and stops nobody. A namenode that is silent, or is no member, lends
 //! no room. But if it may have some, a commit waits for it before it is refused.
+//!
+//! Its first eighth is [shared among the users](crate::last_room), so that one who fills the disks does not stop the others.
 //!
 //! A removal of what a pin still sees frees nothing, and takes room for the old versions. It may use half of the reserve,
 //! which leaves the rest for deleting the snapshot. Taking removed trees apart stops sooner, so that it leaves room to remove more.
@@ -22,9 +24,10 @@ use pactfs_replica::Leadership;
 use pactfs_store::Store;
 use pactfs_types::config::NamenodeAddress;
 use pactfs_types::coordinator::{Request, Response, Room};
-use pactfs_types::{Error, NodeName, Position};
+use pactfs_types::{Error, NodeName, Position, User};
 use parking_lot::Mutex;
 
+use crate::last_room::LastRoom;
 use crate::namenode_channels::NamenodeChannels;
 use crate::pins::Pins;
 
@@ -50,6 +53,9 @@ pub(crate) struct DiskReserve {
     charged: AtomicI64,
     /// How far `charged` may go before the reserve would be touched.
     charged_max: AtomicI64,
+    /// How far it may go for users who have not had their share of `last_room`.
+    last_charged_max: AtomicI64,
+    last_room: Mutex<LastRoom>,
     /// Whether there could be room, if those that are silent or no members were to take part.
     may_find_room: AtomicBool,
     /// Whether there would be, if enough rows were freed.
@@ -131,6 +137,8 @@ impl DiskReserve {
             namenodes: NamenodeChannels::new(host, network),
             charged: AtomicI64::new(0),
             charged_max: AtomicI64::new(UNLIMITED),
+            last_charged_max: AtomicI64::new(UNLIMITED),
+            last_room: Mutex::default(),
             may_find_room: AtomicBool::new(false),
             can_free_room: AtomicBool::new(false),
             upkeep: Mutex::new(Upkeep {
@@ -148,9 +156,11 @@ impl DiskReserve {
         self.need(transaction, pins).is_err()
     }
 
-    /// Whether it must be refused only because some namenode is silent, or is no member.
+    /// Whether it must be refused only because some namenode is silent, or is no member; or because earlier removals are
+    /// still charged the most that they could take, which the next flush will correct.
     pub fn is_worth_waiting_for(&self, transaction: &Transaction, pins: &Pins) -> bool {
-        self.may_find_room.load(Ordering::Relaxed) && self.is_short_for(transaction, pins)
+        let awaits_flush = || transaction.only_frees() && !self.upkeep.lock().unflushed_pinned.is_empty();
+        (self.may_find_room.load(Ordering::Relaxed) || awaits_flush()) && self.is_short_for(transaction, pins)
     }
 
     /// Call this in the sequencer, for a transaction that is about to commit.
@@ -159,8 +169,18 @@ impl DiskReserve {
         if pinned_bytes > 0 {
             self.upkeep.lock().take_for_removal(pinned_bytes, self.store.applied());
         }
-        self.charged.fetch_add(cost(transaction), Ordering::Relaxed);
+        match transaction.only_frees() {
+            true => self.charge_bytes(transaction.written_bytes()),
+            false => self.charge_growth(transaction.user(), transaction.written_bytes()),
+        }
         Ok(())
+    }
+
+    pub fn charge_growth(&self, user: &User, row_bytes: usize) {
+        if !user.is_node() && self.is_short_of(row_bytes) {
+            self.last_room.lock().take(&user.name, row_bytes as i64 * DISK_BYTES_PER_BYTE);
+        }
+        self.charge_bytes(row_bytes);
     }
 
     /// What it takes of the room for removals that free nothing, unless it must be refused.
@@ -169,7 +189,9 @@ impl DiskReserve {
             return Ok(0);
         }
         if !transaction.only_frees() {
-            return Err(Error::namenodes_full());
+            let left_bytes = self.last_charged_max.load(Ordering::Relaxed) - self.charged.load(Ordering::Relaxed);
+            let has_share = self.last_room.lock().admits(&transaction.user().name, cost(transaction), left_bytes);
+            return if has_share { Ok(0) } else { Err(Error::namenodes_full()) };
         }
         let Some(pinned) = self.newest_pin(pins, transaction.snapshot()) else { return Ok(0) };
         let (kept, freed): (Vec<_>, Vec<_>) = transaction.rows_given_up().partition(|(written, _)| *written <= pinned);
@@ -269,6 +291,8 @@ impl DiskReserve {
         self.may_find_room.store(hoped > growth_bytes.max(0), Ordering::Relaxed);
         self.can_free_room.store(known(|room| room.growth_bytes_max) > 0, Ordering::Relaxed);
         self.charged_max.store(charged + growth_bytes, Ordering::Relaxed);
+        self.last_charged_max.store(charged + known(|room| room.last_bytes), Ordering::Relaxed);
+        self.last_room.lock().settle((self.charged.load(Ordering::Relaxed) - charged - growth_bytes).max(0));
         self.upkeep.lock().note_room(known, flushed);
     }
 
@@ -287,7 +311,8 @@ impl DiskReserve {
             // Even reads make the audit log grow, so it would use up the reserve unless its room were kept too.
             let audit_bytes = audit_log.bytes_to_come(space.total_bytes) as i64;
             let (growth_bytes, growth_bytes_max) = (growth_bytes - audit_bytes, free - reserve / 4 - audit_bytes);
-            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes, growth_bytes_max })
+            let last_bytes = (growth_bytes + reserve / 8).min(growth_bytes_max);
+            Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes, growth_bytes_max, last_bytes })
         };
         self.host.blocking(measure).await
     }

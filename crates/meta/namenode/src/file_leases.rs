@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_namespace::{Draft, ReadView, Transaction};
+use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{FileLease, Standing};
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, InodeId, Position, User};
@@ -158,12 +158,12 @@ impl FileLeases {
     }
 
     /// Whether a commit must wait. Call this in the sequencer.
-    pub fn claim_for(self: &Arc<Self>, transaction: &Transaction, client: Holder) -> Option<Claim> {
+    pub fn claim_for(self: &Arc<Self>, edited: Vec<InodeId>, client: Holder) -> Option<Claim> {
         let table = self.0.lock();
         let is_leased = |inode| table.files.get(&inode).is_some_and(|file| file.is_leased_to_another(client));
-        let must_wait = transaction.edited_files().any(is_leased);
+        let must_wait = edited.iter().copied().any(is_leased);
         drop(table);
-        must_wait.then(|| self.claim(transaction.edited_files(), client))
+        must_wait.then(|| self.claim(edited, client))
     }
 
     pub fn claim(self: &Arc<Self>, files: impl IntoIterator<Item = InodeId>, client: Holder) -> Claim {

@@ -16,10 +16,11 @@
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
-//! | `memory` | what open transactions may hold, and who waits for it |
+//! | `memory`, `silence` | what open transactions may hold, and who waits for it; how long a client has been silent |
 //! | `exports` | the checkpoints that are being read into backups |
 //! | `pipeline` | group commit |
 //! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
+//! | `last_room` | sharing the last room on full disks among users |
 //! | `auditor` | what goes into the audit log |
 //! | `revocations`, `registry` | the list of revoked keys, and the rows of users and revoked nodes |
 
@@ -37,6 +38,7 @@ mod elevator;
 mod exports;
 mod file_leases;
 mod file_locks;
+mod last_room;
 mod memory;
 mod namenode_channels;
 mod node;
@@ -49,6 +51,7 @@ mod requests;
 mod revocations;
 mod rights;
 mod sessions;
+mod silence;
 mod takeover;
 mod turns;
 mod txn_table;

@@ -7,6 +7,9 @@
 //! A client says how much its transaction has stored when it asks for tickets, which stops an honest one at once. The
 //! datanodes' reports stop the rest: each second they are summed by user, and a user's largest transactions get no more
 //! tickets until the others fit. One that then does not end by itself is aborted.
+//!
+//! A quota does not count what snapshots and open transactions keep of a user's removed files. That is bounded once it matters: a
+//! user gets no tickets while it is more than their quota, and more than half of the room that the datanodes have left.
 
 use std::collections::BTreeMap;
 
@@ -17,19 +20,35 @@ use pactfs_types::{Error, TxnId, User};
 /// For duplicate attempts, and bytes that are written twice. It is a quarter of the quota if that is more.
 const MARGIN_BYTES_MIN: u64 = 64 << 20;
 
+/// Each bound on the bytes that `user` can store, and whose it is.
+fn limits_of(view: ReadView<'_>, user: &User) -> impl Iterator<Item = (u64, String)> {
+    let limit_of = |subject: QuotaSubject| Some((view.quota(&subject).bytes.most()?, subject));
+    // A file can go to any of the user's groups, so theirs bind only if all have one.
+    let of_groups = QuotaSubject::groups_of(user).map(limit_of).collect::<Option<Vec<_>>>();
+    let own = limit_of(QuotaSubject::User(user.name.clone())).map(|limit| vec![limit]);
+    own.into_iter().chain(of_groups).map(|limits| {
+        let most = limits.iter().fold(0u64, |sum, (most, _)| sum.saturating_add(*most));
+        (most, Vec::from_iter(limits.iter().map(|(_, subject)| subject.to_string())).join(" and "))
+    })
+}
+
+/// For a user of whose removed files pins keep `hoarded_bytes`, which the datanodes can ill afford.
+pub(crate) fn check_hoard(view: ReadView<'_>, user: &User, hoarded_bytes: u64) -> Result<(), Error> {
+    let Some((most, subjects)) = limits_of(view, user).find(|(most, _)| hoarded_bytes > *most) else { return Ok(()) };
+    Err(Error::over_quota(format!(
+        "{subjects} may own {most} bytes, snapshots or open transactions keep {hoarded_bytes} that {} has removed or \
+         overwritten, and the datanodes are short of room. Delete or end those first. Nothing was changed.",
+        user.name
+    )))
+}
+
 /// Refuses `stored_bytes` of uncommitted blocks if they are far more than `user` could ever commit.
 pub(crate) fn check_uncommitted(view: ReadView<'_>, user: &User, stored_bytes: u64) -> Result<(), Error> {
     if stored_bytes <= MARGIN_BYTES_MIN {
         return Ok(());
     }
-    let limit_of = |subject: QuotaSubject| Some((view.quota(&subject).bytes.most()?, subject));
-    // A file can go to any of the user's groups, so theirs bind only if all have one.
-    let of_groups = QuotaSubject::groups_of(user).map(limit_of).collect::<Option<Vec<_>>>();
-    let own = limit_of(QuotaSubject::User(user.name.clone())).map(|limit| vec![limit]);
-    for limits in own.into_iter().chain(of_groups) {
-        let most = limits.iter().fold(0u64, |sum, (most, _)| sum.saturating_add(*most));
+    for (most, subjects) in limits_of(view, user) {
         if stored_bytes > most.saturating_add(MARGIN_BYTES_MIN.max(most / 4)) {
-            let subjects = Vec::from_iter(limits.iter().map(|(_, subject)| subject.to_string())).join(" and ");
             return Err(Error::over_quota(format!(
                 "{subjects} may own {most} bytes, and {} has stored {stored_bytes} that are not committed yet. Nothing \
                  was changed.",

@@ -87,5 +87,6 @@ pub(crate) fn revocations(view: ReadView) -> Revocations {
     Revocations {
         users: users.filter(|(_, generation)| *generation != KeyGeneration::default()).collect(),
         nodes: RegistryRow::RevokedNode.named(view).collect(),
+        ..Revocations::default()
     }
 }

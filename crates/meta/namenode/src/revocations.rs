@@ -4,8 +4,10 @@
 //! that a failover could still abort.
 //!
 //! A restored store lacks what was revoked after its backup. Until that restore is finished, the datanodes' lists count too.
-//! In a rollback, what two datanodes agree on is revoked only when an administrator accepts it. Until then this namenode
-//! turns those users away, but tells no other node.
+//!
+//! A store that was rolled back lacks some too. But namenodes sign each revocation, so any datanode can prove it to them at any
+//! time, and none can make one up. While the rollback is pending this namenode turns those users away, and tells no other node.
+//! Otherwise the coordinator commits them again. Before format 7 datanodes store no proofs, so the word of two counts during a rollback.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,8 @@ use pactfs_namespace::ReadView;
 use pactfs_net::RevocationList;
 use pactfs_store::Store;
 use pactfs_types::accounts::{Revocations, check_account_name};
-use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role};
+use pactfs_types::ticket::Key;
+use pactfs_types::{Error, Format, Identity, KeyGeneration, NodeName, Role, User};
 use parking_lot::{Mutex, RwLock};
 
 use crate::registry;
@@ -21,20 +24,23 @@ use crate::registry;
 pub(crate) struct StoredRevocations {
     pub list: RevocationList,
     store: Store,
+    key: Key,
     merged_up_to: Mutex<Option<KeyGeneration>>,
     /// By the datanode that has sent each.
     remembered: Mutex<BTreeMap<String, Revocations>>,
     recorded: Mutex<Revocations>,
-    /// What each datanode knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
-    unrecorded: Mutex<BTreeMap<String, Revocations>>,
+    /// What datanodes have proved beyond that.
+    proved: Mutex<Revocations>,
+    /// Before format 7, what each knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
+    claimed: Mutex<BTreeMap<String, Revocations>>,
     /// The users whom accepting the pending rollback would revoke.
     suspended: RwLock<BTreeSet<String>>,
 }
 
 impl StoredRevocations {
-    pub fn new(list: RevocationList, store: Store) -> Self {
-        let (merged_up_to, remembered, recorded, unrecorded, suspended) = Default::default();
-        Self { list, store, merged_up_to, remembered, recorded, unrecorded, suspended }
+    pub fn new(list: RevocationList, store: Store, key: Key) -> Self {
+        let (merged_up_to, remembered, recorded, proved, claimed, suspended) = Default::default();
+        Self { list, store, key, merged_up_to, remembered, recorded, proved, claimed, suspended }
     }
 
     /// A suspended user's newer key is refused too, since the older rows would give it the groups of the one before.
@@ -45,8 +51,21 @@ impl StoredRevocations {
         self.list.check(holder)
     }
 
-    pub fn hear_datanode(&self, name: &str, remembered: Revocations) {
-        self.unrecorded.lock().entry(name.to_owned()).or_insert_with(|| self.less_recorded(remembered.clone()));
+    /// For whoever acts for `user` with a key of its own, as a mount for all users does.
+    pub fn check_user(&self, user: &User) -> Result<(), Error> {
+        if !user.superuser && self.suspended.read().contains(&user.name) {
+            Err(Error::revoked(&user.name))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn hear_datanode(&self, name: &str, mut remembered: Revocations) {
+        let proved = self.less_recorded(remembered.proved(&self.key));
+        self.proved.lock().merge(proved);
+        // A false one must not be passed on, to displace the true.
+        remembered.proofs.clear();
+        self.claimed.lock().entry(name.to_owned()).or_insert_with(|| self.less_recorded(remembered.clone()));
         if ReadView::newest(&self.store).filesystem().is_none() || self.is_restoring() {
             self.remembered.lock().entry(name.to_owned()).or_default().merge(remembered);
         }
@@ -61,22 +80,32 @@ impl StoredRevocations {
         list
     }
 
-    /// What the rows have yet to revoke. It takes the word of two datanodes, since one's key may be a thief's.
+    /// What the rows have yet to revoke.
     pub fn unrecorded(&self) -> Revocations {
+        let (view, mut known) = (ReadView::newest(&self.store), self.proved.lock().clone());
+        if view.format_in_force() < Some(Format(7)) && pactfs_block_manager::is_rollback_pending(view) {
+            known.merge(self.claimed_twice());
+        }
+        self.less_recorded(known)
+    }
+
+    /// One datanode's key may be a thief's.
+    fn claimed_twice(&self) -> Revocations {
         let in_both = |ours: &BTreeMap<String, KeyGeneration>, theirs: &BTreeMap<_, _>| {
             ours.iter().filter_map(|(name, it)| Some((name.clone(), *it.min(theirs.get(name)?)))).collect()
         };
         let (mut seen, mut agreed) = (Revocations::default(), Revocations::default());
-        for (name, list) in &*self.unrecorded.lock() {
+        for (name, list) in &*self.claimed.lock() {
             if self.list.check(&Identity::new(Role::Datanode, name)).is_ok() {
                 agreed.merge(Revocations {
                     users: in_both(&list.users, &seen.users),
                     nodes: in_both(&list.nodes, &seen.nodes),
+                    ..Revocations::default()
                 });
                 seen.merge(list.clone());
             }
         }
-        self.less_recorded(agreed)
+        agreed
     }
 
     pub fn has_heard(&self, datanode: &str) -> bool {
@@ -109,7 +138,7 @@ impl StoredRevocations {
             self.store.finish_applying();
             let stored = registry::revocations(ReadView::newest(&self.store));
             self.recorded.lock().clone_from(&stored);
-            self.list.merge(stored);
+            self.list.merge(stored.signed(&self.key));
             *merged_up_to = last;
         }
         *self.suspended.write() = suspended;

@@ -28,6 +28,7 @@ use crate::memory::{Budget, Charge, Share};
 use crate::pins::{Inheritance, Pin};
 use crate::progress::TxnProgress;
 use crate::rights::{check_run_lasts, submitter_of};
+use crate::silence::{QUARTER_ROUNDS, Silence};
 use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 
 /// Each takes a thread, and may build tens of MiB. A user's further ones wait.
@@ -77,10 +78,9 @@ pub(crate) struct Session {
 struct SessionState {
     marks: Marks,
     ended: bool,
-    /// Counted in rounds of upkeep, so time that the coordinator itself spent paused is not held against the client.
-    silence: Duration,
-    /// What earlier reigns had counted, in quarters of the lease. Otherwise each failover would renew a dead client.
-    inherited_quarters: u32,
+    silence: Silence,
+    /// What its row says of that.
+    recorded_rounds: u32,
     /// A worker's longer lease is for attempts that may yet go on. Any word from it ends the presumption, so a mistake ends nothing.
     is_presumed_dead: bool,
     /// Held until the client has told this reign of every snapshot that an earlier one gave it.
@@ -156,12 +156,13 @@ impl Sessions {
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
         usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
+        let recorded_rounds = row.silent_rounds.max(row.marks.silent_quarters * QUARTER_ROUNDS);
         let state = SessionState {
-            inherited_quarters: row.marks.silent_quarters,
+            recorded_rounds,
             uploads: row.marks.still_open.iter().map(|&seq| (seq, None)).collect(),
             marks: row.marks,
             ended: false,
-            silence: Duration::ZERO,
+            silence: if inheritance.is_some() { Silence::inherit(recorded_rounds) } else { Silence::default() },
             is_presumed_dead: false,
             inheritance,
             inherited_below: 0,
@@ -370,28 +371,26 @@ impl Session {
     pub fn add_silence(&self, time: Duration, config: &Config) -> bool {
         let mut state = self.state.lock();
         let lease = self.lease(&state, config);
-        state.silence += time;
-        state.silence + lease / 4 * state.inherited_quarters > lease
+        state.silence.add(time, lease)
     }
 
     fn end_silence(&self) {
         let mut state = self.state.lock();
-        (state.silence, state.inherited_quarters, state.is_presumed_dead) = (Duration::ZERO, 0, false);
+        (state.silence, state.is_presumed_dead) = (Silence::default(), false);
     }
 
-    /// What its row should say of its silence, if that is not what it says. A successor always allows the last quarter.
+    /// What its row should say of its silence, if that is not what it says.
     pub fn unrecorded_silence(&self, config: &Config) -> Option<u32> {
         let state = self.state.lock();
-        let lease = self.lease(&state, config);
-        let quarters = (state.inherited_quarters + state.silence.div_duration_f64(lease / 4) as u32).min(3);
-        (quarters != state.marks.silent_quarters && !state.ended).then_some(quarters)
+        let rounds = state.silence.rounds_to_record(self.lease(&state, config));
+        (rounds != state.recorded_rounds && !state.ended).then_some(rounds)
     }
 
     pub fn record_silence(&self, draft: &mut Draft, config: &Config) {
-        if let Some(quarters) = self.unrecorded_silence(config) {
+        if let Some(rounds) = self.unrecorded_silence(config) {
             let mut state = self.state.lock();
-            state.marks.silent_quarters = quarters;
-            self.write_row(draft, &state.marks);
+            (state.recorded_rounds, state.marks.silent_quarters) = (rounds, rounds / QUARTER_ROUNDS);
+            self.write_row(draft, &state);
         }
     }
 
@@ -462,13 +461,13 @@ impl Session {
         // The marks alone would end them, but the bit restarts the time for which an outcome is kept.
         let rows_added = abandoned.iter().map(|&seq| txn_table::record(draft, txn(seq), false, now)).sum();
         listed.store(user_lists, Ordering::Relaxed);
-        if marks != state.marks {
-            self.write_row(draft, &marks);
-        }
         state.txns.retain(|&seq, _| marks.allow(seq));
         state.uploads.retain(|&seq, _| marks.allow(seq));
         state.warrants.retain(|&seq, _| marks.allow(seq));
-        state.marks = marks;
+        if marks != state.marks || state.recorded_rounds > 0 {
+            (state.marks, state.recorded_rounds) = (marks, 0);
+            self.write_row(draft, &state);
+        }
         // Only now: whatever this lets be pruned comes after the row that ends the transactions which could see it.
         if state.inheritance.take_if(|_| complete).is_some() {
             state.inherited_below = state.marks.done_below;
@@ -490,18 +489,19 @@ impl Session {
         let all_ended = seq <= state.marks.oldest_allowed() && seq < u64::MAX;
         if all_ended && seq > state.marks.forgotten_below {
             state.marks.forgotten_below = seq;
-            self.write_row(draft, &state.marks);
+            self.write_row(draft, &state);
         }
         all_ended
     }
 
-    fn write_row(&self, draft: &mut Draft, marks: &Marks) {
+    fn write_row(&self, draft: &mut Draft, state: &SessionState) {
         let row = SessionRow {
             opener: self.opener,
             first: self.first,
             role: self.role,
             user: (*self.user).clone(),
-            marks: marks.clone(),
+            marks: state.marks.clone(),
+            silent_rounds: state.recorded_rounds,
             host: self.host.clone(),
             run_folder: self.run_folder.clone(),
         };

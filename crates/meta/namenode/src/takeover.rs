@@ -127,6 +127,7 @@ impl Coordinator {
                 file_leases: FileLeases::inherit(ReadView::newest(store)),
                 alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),
+                hoards: Default::default(),
                 commits: Default::default(),
                 exports: Default::default(),
                 comparisons: Default::default(),

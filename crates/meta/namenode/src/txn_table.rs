@@ -9,7 +9,7 @@ use pactfs_types::coordinator::Outcome;
 use pactfs_types::format::Since;
 use pactfs_types::namenodes::NamenodeList;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, FsPath, Role, SessionId, TxnId, User};
+use pactfs_types::{Error, Format, FsPath, NodeName, Role, SessionId, TxnId, User};
 use serde::{Deserialize, Serialize};
 
 const TXNS_PER_ROW: u64 = u64::BITS as u64;
@@ -26,6 +26,8 @@ enum Own {
     FileLocks = 5,
     /// Since format 4.
     Namenodes = 9,
+    /// Since format 7.
+    RetiredNamenode = 10,
 }
 
 impl Own {
@@ -52,6 +54,9 @@ pub(crate) struct SessionRow {
     /// If a worker has opened it for one run of a batch script.
     #[serde(with = "Since::<6>")]
     pub run_folder: Option<FsPath>,
+    /// As `silent_quarters` in its marks, but in [rounds](crate::silence).
+    #[serde(with = "Since::<7>")]
+    pub silent_rounds: u32,
 }
 
 /// Which of a session's transactions may still commit, unless they have an outcome.
@@ -153,6 +158,17 @@ pub(crate) fn namenodes(view: ReadView) -> NamenodeList {
 
 pub(crate) fn set_namenodes(draft: &mut Draft, list: &NamenodeList) {
     draft.set(Own::Namenodes.key(), list);
+}
+
+/// With when each was retired, in milliseconds since 1970.
+pub(crate) fn retired_namenodes(view: ReadView) -> Vec<(NodeName, u64)> {
+    view.scan(Own::RetiredNamenode.key().all()).map(|(key, at_ms)| (key.parts().skip::<u8>().take(), at_ms)).collect()
+}
+
+pub(crate) fn note_retired(draft: &mut Draft, name: NodeName, at_ms: u64) {
+    if draft.view().format_in_force() >= Some(Format(7)) {
+        draft.set(Own::RetiredNamenode.key().with(name), &at_ms);
+    }
 }
 
 pub(crate) fn open_sessions(view: ReadView<'_>) -> impl Iterator<Item = (SessionId, SessionRow)> {
@@ -331,6 +347,7 @@ mod tests {
         let txn = |seq| TxnId { session, seq };
         let row = SessionRow {
             run_folder: None,
+            silent_rounds: 0,
             opener: Bearer::of(&ada),
             first: None,
             role: ada.role,

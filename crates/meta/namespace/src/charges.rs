@@ -1,5 +1,7 @@
 //! What a transaction does to the usage of each user and group, and whether their quotas allow that.
 
+use std::collections::BTreeMap;
+
 use pactfs_types::{InodeId, Result};
 
 use crate::rows::{Inode, add};
@@ -36,7 +38,8 @@ impl Draft {
                 charges.add(row, 1, sizes(inode).map_or_else(unedited, |(_, new)| new).into());
             }
         }
-        for &inode in touches.keys().filter(|&&inode| !transaction.made(inode) && self.tally.counts(inode)) {
+        let touched = touches.keys().map(|&inode| merge.inode(inode));
+        for inode in touched.filter(|&inode| !transaction.made(inode) && self.tally.counts(inode)) {
             let growth = sizes(inode).map_or(0, |(old, new)| i128::from(new) - i128::from(old));
             let is_discarded = loses_last_name(inode);
             if (growth == 0 && !is_discarded) || transaction.writes.rows.rows.contains_key(&Inode::key(inode)) {
@@ -60,11 +63,13 @@ impl Draft {
 
     /// Whether the transaction would pass validation and the quotas now.
     pub(crate) fn would_admit(&self, transaction: &Transaction) -> bool {
+        let Ok(merge) = transaction.validate(self) else { return false };
+        let contents = BTreeMap::from_iter(transaction.contents().map(|(file, content)| (merge.inode(file), content)));
         let sizes = |file| {
-            let content = transaction.writes.contents.get(&file)?;
+            let content = contents.get(&file)?;
             let old = if transaction.made(file) { 0 } else { self.view().size(file) };
             Some((old, content.patch_over(old).ok()?.size_over(old)))
         };
-        transaction.validate(self).and_then(|merge| self.charges_within_quotas(transaction, &merge, sizes)).is_ok()
+        self.charges_within_quotas(transaction, &merge, sizes).is_ok()
     }
 }

@@ -74,6 +74,7 @@ impl Draft {
         let mut files = BTreeMap::new();
         let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
         for (file, content) in transaction.contents() {
+            let file = merge.inode(file);
             let change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
             self.check_blocks(transaction, &change, &blocks)?;
             let is_dear = change.era_from.is_some_and(|cut| change.old.eras_before(cut) >= CHEAP_ERAS_MAX);

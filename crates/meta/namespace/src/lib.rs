@@ -23,6 +23,7 @@ mod charges;
 mod commit;
 mod consistency;
 mod file_scan;
+mod hoards;
 mod limits;
 mod named_pins;
 mod path_search;
@@ -36,6 +37,7 @@ mod tree_walk;
 
 pub use consistency::{ExtentCheck, ExtentCursor, recount};
 pub use file_scan::FileScan;
+pub use hoards::hoarded_bytes;
 pub use limits::COMMIT_BYTES_MAX;
 pub use path_search::PathSearch;
 pub use rows::Counters;

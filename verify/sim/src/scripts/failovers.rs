@@ -19,7 +19,16 @@ fn with_default_timeouts(knobs: &mut Knobs) {
 
 #[test]
 fn failovers_do_not_renew_a_dead_clients_lease_nor_end_a_live_ones() {
-    play_adjusted(4, with_default_timeouts, |world| async move {
+    outlive_a_dead_client(6, 9);
+}
+
+#[test]
+fn nor_do_reigns_that_are_shorter_than_a_quarter_of_the_lease() {
+    outlive_a_dead_client(10, 4);
+}
+
+fn outlive_a_dead_client(failovers: u32, gap_s: u32) {
+    play_adjusted(4, with_default_timeouts, move |world| async move {
         let process = Process::new(&world.executor, "doomed".parse().unwrap(), Arc::default());
         let network = world.fabric.attach(&process, Identity::new(Role::User, "ann"));
         let doomed = Client::new(process.host(), network, &world.knobs.roster, Options::default());
@@ -28,8 +37,8 @@ fn failovers_do_not_renew_a_dead_clients_lease_nor_end_a_live_ones() {
         dead.mkdir(&path("/dead")).await.unwrap();
         live.mkdir(&path("/live")).await.unwrap();
         process.kill();
-        for _ in 0..6 {
-            world.host.sleep(9 * SECOND).await;
+        for _ in 0..failovers {
+            world.host.sleep(gap_s * SECOND).await;
             replace_coordinator(&world);
         }
         assert_eq!(admin.outcome(dead.id()).await.unwrap(), Outcome::Aborted);

@@ -93,3 +93,32 @@ fn newer_blocks_tell_of_a_rollback_though_no_datanode_has_a_mark() {
         assert_eq!(world.client(Role::User).read(&path("/new")).await.unwrap(), "new");
     });
 }
+
+/// Its session and its block are in the older rows' time, so only the commit itself is missing.
+#[test]
+fn a_commit_that_was_confirmed_just_as_the_power_failed_tells_of_a_rollback() {
+    play(12, |world| async move {
+        let client = world.client(Role::User);
+        client.put(&path("/old"), "old".into()).await.unwrap();
+        until(&world, || world.check_blocks_at_rest().is_ok()).await;
+        let txn = client.begin_now().await.unwrap();
+        txn.append(&path("/new"), "new".into()).await.unwrap();
+        txn.flush().await.unwrap();
+        world.host.sleep(SECOND).await;
+        let older = namenode_disks(&world);
+        txn.commit().await.unwrap();
+        let newer = namenode_disks(&world);
+        for datanode in world.all(Role::Datanode) {
+            datanode.kill();
+            datanode.disk().with_image(|image| image.lose_power(&world.dice));
+        }
+        restore(&world, older);
+        world.all(Role::Datanode).for_each(|it| world.start(it.name));
+        await_rollback(&world).await.unwrap();
+        world.host.sleep(30 * SECOND).await;
+
+        restore(&world, newer);
+        world.host.sleep(10 * SECOND).await;
+        assert_eq!(world.client(Role::User).read(&path("/new")).await.unwrap(), "new");
+    });
+}

@@ -10,6 +10,7 @@
 //! | `paces` | telling a datanode's slow link from our own |
 //! | `intake` | whether our reads fill our own link |
 //! | `hedging` | concurrent calls, any of which may stall |
+//! | `witnesses` | telling datanodes of a commit |
 //! | `errors` | the errors of a call, as the library reports them |
 
 pub mod cluster;
@@ -20,3 +21,4 @@ pub mod intake;
 pub mod paces;
 pub mod peer;
 pub mod retry;
+pub mod witnesses;

@@ -30,6 +30,7 @@ use pactfs_net::{CallError, Channel, RetryBudget, backoff};
 use pactfs_types::datanode::{
     AnyPut, DatanodeAddress, DatanodeInfo, DatanodeProtocol, Put, PutPart, Refusal, Request, Response,
 };
+use pactfs_types::history::CommitMark;
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{NodeName, Result, Role};
 use parking_lot::Mutex;
@@ -295,6 +296,12 @@ impl DatanodePeer {
     /// Sends a fresh ticket after a put that is still on its way. If this fails, the put's answer will tell.
     pub async fn renew(&self, ticket: Signed<WriteTicket>, timeout: Duration) {
         _ = self.renewals.call(&Request::Renew(ticket), timeout).await;
+    }
+
+    /// Returns whether it has the mark on its disk. It goes by the connection that the block took, and so needs no new one.
+    pub async fn witness(&self, mark: Signed<CommitMark>, timeout: Duration) -> bool {
+        let answer = self.channels[DataLane::Write as usize].call(&Request::Witness(mark), timeout).await;
+        matches!(answer, Ok(Ok(Response::Witnessed)))
     }
 
     /// Whether it says that our puts are reaching it, but slowly.

@@ -21,6 +21,7 @@ use pactfs_types::{Error, Format, Formats, TxnId};
 
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
+use crate::link::witnesses::leave_mark;
 
 /// The log never leaves this process.
 const LOG_ENCODING: Format = Formats::KNOWN.newest;
@@ -162,7 +163,12 @@ impl RequestLog {
                 Err(gave_up) => return Err(ExecuteFailure::GaveUp(link_error(gave_up))),
             };
             let (grant, reply) = match executed {
-                Executed::Committed { results } => return Ok(ExecuteReply::Committed(results)),
+                Executed::Committed { results, mark } => {
+                    if let Some(mark) = mark {
+                        leave_mark(cluster, *mark, &entry.receipts).await;
+                    }
+                    return Ok(ExecuteReply::Committed(results));
+                }
                 Executed::NoRoom if commit => {
                     cluster.host.sleep(backoff::pause(&cluster.host, shortages)).await;
                     (shortages, deadline) = (shortages + 1, cluster.deadline());

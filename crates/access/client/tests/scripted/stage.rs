@@ -243,6 +243,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
             Reply::new(disk.sign(name, put.ticket.claim.block))
         }
         datanode::Request::SignAgain(ticket) => Reply::new(disk.sign(name, ticket.claim.block)),
+        datanode::Request::Witness(_) => unreachable!("no commit is given a mark"),
         datanode::Request::Get(ranges) => disk.get(&ranges),
         datanode::Request::AskAfter(_) => Reply::new(Err(datanode::Refusal::NoCopy)),
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
@@ -414,7 +415,7 @@ impl World {
         let lacking: BTreeSet<u32> = named.filter(|&index| self.holders(BlockId { txn, index }).len() < 2).collect();
         match execute.commit {
             false => Executed::Open { grant, results },
-            true if lacking.is_empty() => Executed::Committed { results: Some(results) },
+            true if lacking.is_empty() => Executed::Committed { results: Some(results), mark: None },
             true => Executed::NeedCopies { grant, results, block_indexes: lacking.into_iter().collect() },
         }
     }

@@ -1,6 +1,6 @@
 //! `audit`: a k-way merge of the namenodes' audit logs, by time. Each is fetched a page at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Write as _;
 use std::io::{self, BufWriter, Write};
 use std::time::{Duration, SystemTime};
@@ -41,17 +41,30 @@ struct LogCursor {
     fetched: VecDeque<AuditRecord>,
     /// For the next page, if there is one.
     search: Option<AuditSearch>,
+    /// The others that it knows to be retired, and when they were.
+    retired: Vec<(NodeName, u64)>,
 }
 
 impl AuditArgs {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let search = AuditSearch { user: self.user, path: self.path, since_ms: self.since.unwrap_or(0), resume: None };
-        let tail = |namenode| LogCursor { namenode, fetched: VecDeque::new(), search: Some(search.clone()) };
+        let tail = |namenode| LogCursor {
+            namenode,
+            fetched: VecDeque::new(),
+            search: Some(search.clone()),
+            retired: Vec::new(),
+        };
         let mut tails = Vec::from_iter(client.find_namenodes().await.iter().map(|namenode| tail(namenode.name)));
         let (mut out, patience) = (BufWriter::new(crate::streams::stdout()?), PATIENCE.min(context.timeout));
         let answered = try_join_all(tails.iter_mut().map(|tail| tail.fill(client, patience))).await?;
         if !answered.contains(&true) {
             bail!("no namenode answers; is the cluster running?");
+        }
+        let retired = BTreeMap::from_iter(tails.iter().flat_map(|tail| tail.retired.clone()));
+        for (namenode, until_ms) in retired.into_iter().filter(|(_, until_ms)| *until_ms >= search.since_ms) {
+            let event = AuditEvent::Gap { until_ms, reason: "it has been retired, and its log with it".into() };
+            let fetched = [AuditRecord { at_ms: search.since_ms, event }].into();
+            tails.push(LogCursor { fetched, search: None, ..tail(namenode) });
         }
         while let Some(tail) = tails.iter_mut().filter(|it| !it.fetched.is_empty()).min_by_key(|it| it.fetched[0].at_ms)
         {
@@ -74,7 +87,7 @@ impl LogCursor {
         while let Some(search) = self.search.take_if(|_| self.fetched.is_empty()) {
             match client.request_of_namenode(self.namenode, &Request::Audit(Box::new(search.clone())), patience).await {
                 Ok(Response::Audit(page)) => {
-                    self.fetched = page.records.into();
+                    (self.fetched, self.retired) = (page.records.into(), page.retired);
                     self.search = page.next.map(|next| AuditSearch { resume: Some(next), ..search });
                 }
                 Ok(_) => bail!(UNEXPECTED),

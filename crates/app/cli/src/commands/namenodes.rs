@@ -21,9 +21,11 @@ use crate::context::Threads::One;
 use crate::context::{Context, refuse_under_transaction};
 use crate::output;
 
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(100);
 
 pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<String>) -> Result<()> {
+    start_if_awaited(context, dir, name)?;
     let (mut blueprint, _lock) = load_locked(dir)?;
     let name = name.map_or_else(|| blueprint.next_namenode_name(), Ok)?;
     as_administrator(context, dir, async |client| {
@@ -47,6 +49,33 @@ pub fn join(context: &Context, dir: &Path, name: Option<NodeName>, addr: Option<
     blueprint.save(dir)?;
     let node = blueprint.node(&name)?;
     context.announce(node, || start_advice(&blueprint, dir, node) + "Until it runs, a cold start would wait for it.")
+}
+
+/// A cold start waits for a newcomer that an earlier try has listed, and the join needs a commit. Nobody can tell that it has
+/// never been a member, so it is not declared lost. It answers for itself, from its own folder.
+fn start_if_awaited(context: &Context, dir: &Path, name: Option<NodeName>) -> Result<()> {
+    let (blueprint, _) = load_locked(dir)?;
+    let name = name.map_or_else(|| blueprint.next_namenode_name(), Ok)?;
+    let file = Blueprint::node_file(dir, name);
+    if !file.exists() || blueprint.has_issued(name) {
+        return Ok(());
+    }
+    with_folders_client(context, dir, async |client| {
+        let listed = client.find_namenodes().await.into_iter().find(|namenode| namenode.name == name);
+        let Some(newcomer) = listed else { return Ok(()) };
+        let is_running = async || client.request_of_namenode(name, &Request::Status, ANSWER_TIME_MAX).await.is_ok();
+        if client.status().await?.coordinator.is_some() || is_running().await {
+            return Ok(());
+        }
+        match local_cluster(&blueprint, dir)? {
+            Some(cluster) => cluster.start_newcomer(name, newcomer.addr),
+            None => bail!(Error::unknown(format!(
+                "this is not finished, and writes wait for {name}. Start it on {} with its file {}, and run this again",
+                newcomer.addr,
+                file.display()
+            ))),
+        }
+    })
 }
 
 pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
@@ -80,13 +109,17 @@ pub fn retire(context: &Context, dir: &Path, names: &[NodeName]) -> Result<()> {
     })
 }
 
-/// The cluster is the folder's, whichever `--cluster` names.
 fn as_administrator(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
-    refuse_under_transaction("a change to the cluster's nodes")?;
-    Context { cluster: Some(Blueprint::client_file(dir)), ..context.clone() }.with_client(One, async |client| {
+    with_folders_client(context, dir, async |client| {
         require_finalized(client, "changing the namenodes of a running cluster").await?;
         work(client).await
     })
+}
+
+/// The cluster is the folder's, whichever `--cluster` names.
+fn with_folders_client(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
+    refuse_under_transaction("a change to the cluster's nodes")?;
+    Context { cluster: Some(Blueprint::client_file(dir)), ..context.clone() }.with_client(One, work)
 }
 
 async fn see_through(client: &Client, change: NamenodeChange) -> Result<()> {

@@ -1,8 +1,9 @@
 //! The audit log, as `pactfs audit` shows it.
 
+use pactfs_cluster::ClusterShape;
 use serde_json::Value;
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually, small};
 
 /// Each line of `pactfs audit FLAGS`, as these of its fields.
 pub fn audited(cluster: &Cluster, flags: &str, fields: &[&str]) -> Vec<String> {
@@ -83,4 +84,24 @@ fn a_refusal_through_a_link_is_found_under_the_folder_that_refused() {
     cluster.try_sh("pactfs --cluster eve.toml cat /harmless").failed(1, "eve");
     let lines = cluster.sh("pactfs audit --user eve --path /patients");
     assert!(lines.contains("refused") && lines.contains("/patients/p1"), "{lines}");
+}
+
+#[test]
+fn an_administrators_order_that_got_no_answer_is_in_doubt() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs admin wait-safe");
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    let followers = || ["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name);
+    followers().for_each(|name| cluster.pause(name).unwrap());
+    // On a busy machine it may run out of time before it has sent anything.
+    eventually("it is sent", || cluster.try_sh("pactfs admin drain dn1 --timeout 1s").code == Some(3));
+    followers().for_each(|name| cluster.resume(name).unwrap());
+    eventually("it has a line", || cluster.sh("pactfs audit").contains("admin drain dn1"));
+}
+
+#[test]
+fn draining_a_worker_is_recorded() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    cluster.sh("pactfs admin drain-worker worker1 --timeout 5m; pactfs admin undrain-worker worker1 --timeout 5m");
+    assert_eq!(cluster.sh("pactfs audit | grep -c drained/worker1 || true"), "2\n");
 }

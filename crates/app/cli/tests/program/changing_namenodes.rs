@@ -128,3 +128,24 @@ fn retiring_a_namenode_that_a_cold_start_waits_for_loses_none_of_its_commits() {
     cluster.start("nn2").unwrap();
     cluster.sh("pactfs stat /confirmed --timeout 1m; pactfs mkdir /after");
 }
+
+#[test]
+fn a_join_that_a_power_cut_has_interrupted_can_be_run_again() {
+    let cluster = Cluster::with(small());
+    // Its last step is to write these files.
+    cluster.sh("mkdir before; cp -r cluster/*.toml cluster/nodes before; pactfs node join --dir cluster --timeout 5m");
+    cluster.down().unwrap();
+    cluster.sh("rm cluster/*.toml; cp -r before/* cluster");
+    start_all_but(&cluster, &[]);
+    cluster.sh("pactfs node join --dir cluster --timeout 1m; pactfs mkdir /afterwards");
+    await_members(&cluster, &["nn1", "nn2", "nn3", "nn4"]);
+}
+
+#[test]
+fn the_audit_log_has_a_gap_for_a_namenode_that_has_been_retired() {
+    let cluster = Cluster::with(small());
+    let gaps = |flags: &str| cluster.sh(&format!("pactfs audit {flags} | grep -c 'GAP.* on nn1 .*retired' || true"));
+    cluster.sh("pactfs admin wait-safe; pactfs node retire --dir cluster --timeout 5m nn1");
+    assert_eq!(gaps("--user nobody"), "1\n");
+    eventually("it is over", || gaps("--since 1s") == "0\n");
+}

@@ -8,7 +8,7 @@ use pactfs_types::{ErrorKind, FsPath};
 
 use crate::last_copy::{await_advice, await_flush, follower, has_flushed, rot, start_all_but};
 use crate::namenode_disks::{SmallDisks, add_notes, connect};
-use crate::support::{Cluster, eventually, small};
+use crate::support::{Cluster, eventually, random_bytes, small};
 
 /// The reserve is 32 MiB.
 pub fn leave_free(cluster: &Cluster, namenodes: &str, mib: u32) {
@@ -50,6 +50,62 @@ async fn removals_that_a_snapshot_makes_useless_leave_room_to_delete_it() {
     cluster.try_sh(remove).failed(1, "still sees these files");
     cluster.sh("pactfs rm /newer/{1..9}; pactfs snapshot delete nightly");
     eventually("the removal commits", || cluster.try_sh(remove).code == Some(0));
+}
+
+#[tokio::test]
+async fn a_removal_of_pinned_files_is_not_refused_for_what_earlier_ones_might_have_taken() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("mkdir seed; touch seed/{1..3000}; pactfs put -r seed /junk/0; pactfs snapshot create nightly");
+    add_junk(cluster, 0).await;
+    leave_free(cluster, "nn?", 24);
+    await_refusal(cluster);
+    cluster.sh("seq -f /junk/0/%g 3000 | xargs -n 500 pactfs rm");
+}
+
+#[tokio::test]
+async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    let (eve, _) = (connect(cluster, "eve"), cluster.add_user("bob", "lab"));
+    leave_free(cluster, "nn?", 40);
+    let add = |nth: u32| {
+        let (path, note): (FsPath, _) =
+            (format!("/junk-{nth}").parse().unwrap(), random_bytes(USER_NOTE_BYTES_MAX).into());
+        vec![Op::Mkdir { path: path.clone(), parents: false, mode: None }, Op::WriteNote { path, note }]
+    };
+    let mut made = 0;
+    // What is not flushed counts several times, so each flush lets her go on.
+    for round in 0..3 {
+        while eve.run(add(made)).await.inspect_err(|error| assert!(error.is_namenodes_full(), "{error}")).is_ok() {
+            made += 1;
+        }
+        let path = format!("/bob-{round}");
+        cluster.sh("mkdir -p seed; touch seed/{1..400}; echo data > seed/data");
+        cluster.sh(&format!("pactfs --cluster bob.toml put -r seed {path}"));
+        eventually("it is flushed", || ["nn1", "nn2", "nn3"].iter().all(|it| has_flushed(cluster, it, &path[1..])));
+    }
+}
+
+#[test]
+fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 3, ..small() }))
+    else {
+        return;
+    };
+    cluster
+        .sh("for disk in cluster/dn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=160m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    cluster.add_user("bob", "lab");
+    cluster.sh("pactfs quota set --user bob --bytes 16MiB; head -c 8M /dev/urandom > piece");
+    let as_bob = |script: &str| cluster.try_sh(&format!("export PACTFS_CLUSTER=$PWD/bob.toml; {script}"));
+    for nth in 0..9 {
+        as_bob(&format!("pactfs put piece /file && pactfs snapshot create kept-{nth} && pactfs rm /file"));
+    }
+    let write = || as_bob("echo more | pactfs put - /small");
+    eventually("he is stopped", || write().stderr.contains("that bob has removed or overwritten"));
+    cluster.sh("cat piece piece | pactfs put - /anothers");
+    as_bob("for n in {0..8}; do pactfs snapshot delete kept-$n || true; done");
+    eventually("he may go on", || write().code == Some(0));
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3}");
 }
 
 #[tokio::test]

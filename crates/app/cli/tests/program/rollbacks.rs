@@ -1,5 +1,6 @@
 //! Namenodes that go back to older rows cost no newer block, and there is a way back to the newer commits.
 
+use pactfs_client::{Client, Options};
 use pactfs_cluster::ClusterShape;
 use serde_json::json;
 
@@ -240,35 +241,78 @@ fn a_cold_start_goes_on_without_the_datanodes_that_are_drained() {
 }
 
 #[test]
-fn datanodes_revoke_nobody_unless_an_administrator_accepts_a_rollback() {
+fn datanodes_cannot_make_up_a_revocation_whether_or_not_they_raise_the_alarm() {
     let cluster = with_genome();
-    cluster.add_user("ada", "lab");
+    ["ada", "eve"].into_iter().for_each(|name| _ = cluster.add_user(name, "lab"));
     cluster.down().unwrap();
-    cluster.sh("mkdir before; cp -a cluster/nn? cluster/dn? before");
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
     cluster.up().unwrap();
-    cluster.sh("pactfs user revoke ada");
-    let saved = "for n in 1 2; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
-    eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
+    cluster.sh("pactfs user revoke eve; echo newer | pactfs put - /new");
+    await_saved(&cluster, "eve");
     cluster.down().unwrap();
-    cluster.sh("for n in 1 2; do cp cluster/dn$n/revoked-keys before/dn$n; done");
-    cluster.sh("rm -r cluster/nn? cluster/dn?; mv before/* cluster");
+    let id = cluster.client_config().unwrap().authority.unwrap().cluster_id();
+    for name in ["dn1", "dn2"] {
+        let file = cluster.scratch().join(format!("cluster/{name}/revoked-keys"));
+        let mut list = std::fs::read(&file).unwrap().split_off(32);
+        while let Some(at) = list.windows(4).position(|it| it == b"\x03eve") {
+            list[at..at + 4].copy_from_slice(b"\x03ada");
+        }
+        std::fs::write(file, [blake3::hash(&[id.as_bytes(), &list].concat()).as_bytes(), &list[..]].concat()).unwrap();
+    }
+    let ada_reads = "for n in $(seq 15); do pactfs --cluster ada.toml ls / || exit 1; sleep 0.2; done";
     cluster.up().unwrap();
-    cluster.sh("for n in $(seq 20); do pactfs --cluster ada.toml ls / || exit 1; sleep 0.2; done");
+    cluster.sh(ada_reads);
+    cluster.down().unwrap();
+    cluster.sh(RESTORE);
+    up_rolled_back(&cluster);
+    cluster.sh(&format!("{ada_reads}; pactfs admin accept-rollback --yes; {ada_reads}"));
+    eventually("eve is refused", || cluster.try_sh("pactfs --cluster eve.toml ls /").stderr.contains("revoked"));
+}
+
+fn await_saved(cluster: &Cluster, revoked: &str) {
+    let saved = format!("for n in 1 2 3; do grep -q {revoked} cluster/dn$n/revoked-keys || exit 1; done");
+    eventually("the datanodes have saved that", || cluster.try_sh(&saved).code == Some(0));
 }
 
 #[test]
-fn a_rollback_revives_no_revoked_key() {
+fn a_datanode_that_returns_after_a_rollback_was_accepted_has_its_revocations_repeated() {
     let cluster = backed_up();
     cluster.add_user("ada", "lab");
+    cluster.sh("pactfs node revoke dn4; pactfs user revoke ada; echo newer | pactfs put - /new");
+    await_saved(&cluster, "ada");
+    cluster.down().unwrap();
+    cluster.sh(&format!("{RESTORE}; rm cluster/dn[12]/revoked-keys"));
+    start_all_but(&cluster, &["dn3", "dn4"]);
+    await_advice(&cluster, ROLLED_BACK);
+    cluster.sh("pactfs admin accept-rollback --yes; pactfs --cluster ada.toml ls /");
+    cluster.start("dn3").unwrap();
+    eventually("it is recorded", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));
+    cluster.try_sh(": > cluster/logs/dn4.log; pactfs cluster start --dir cluster dn4");
+    eventually("dn4 is refused", || cluster.try_sh("grep 'been revoked' cluster/logs/dn4.log").code == Some(0));
+}
+
+#[tokio::test]
+async fn a_rollback_revives_no_revoked_key() {
+    let cluster = with_genome();
+    cluster.add_user("ada", "lab");
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
     cluster.sh("pactfs node revoke dn4; pactfs user revoke ada; pactfs user add ada --group guests --out new.toml");
-    let saved = "for n in 1 2 3; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
-    eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
+    // So that the datanodes have a mark, however soon they are stopped.
+    cluster.sh("echo newer | pactfs put - /new");
+    await_saved(&cluster, "ada");
     cluster.down().unwrap();
     cluster.sh(RESTORE);
     start_all_but(&cluster, &["dn4"]);
     await_advice(&cluster, ROLLED_BACK);
     eventually("it is refused", || cluster.try_sh("pactfs --cluster ada.toml ls /").stderr.contains("revoked"));
     cluster.try_sh("pactfs --cluster new.toml ls /").failed(1, "revoked");
+    // As a mount for all users does.
+    let for_ada = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap().acting_as("ada");
+    let root = "/".parse().unwrap();
+    assert!(for_ada.stat(&root).await.unwrap_err().is_revocation());
+    assert!(async { for_ada.begin().await?.stat(&root).await }.await.unwrap_err().is_revocation());
     cluster.sh("pactfs admin accept-rollback --yes; pactfs user list | grep 'ada *revoked'");
     cluster.try_sh(": > cluster/logs/dn4.log; pactfs cluster start --dir cluster dn4");
     eventually("dn4 is refused", || cluster.try_sh("grep 'been revoked' cluster/logs/dn4.log").code == Some(0));

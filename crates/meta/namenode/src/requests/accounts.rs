@@ -57,6 +57,16 @@ impl Coordinator {
         }
     }
 
+    /// A datanode may bring the proof long after a rollback was accepted, or one that nobody noticed.
+    pub(crate) async fn record_lost_revocations(self: &Arc<Self>) -> Result<(), Refusal> {
+        let lost = self.revocations.unrecorded();
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.check_no_rollback()?;
+        self.record_revocations(lost).await
+    }
+
     async fn record_revocations(self: &Arc<Self>, list: Revocations) -> Result<(), Refusal> {
         let recording = self.change(move |this, draft| {
             let generation = |name| registry::account(draft.view(), name).unwrap_or_default().generation;

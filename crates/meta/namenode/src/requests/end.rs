@@ -70,7 +70,7 @@ impl Coordinator {
         why_aborted: Error,
     ) -> Result<Executed, Refusal> {
         match outcome {
-            Some(Outcome::Committed) => Ok(Executed::Committed { results: None }),
+            Some(Outcome::Committed) => Ok(Executed::Committed { results: None, mark: None }),
             // The first answer may have been lost, as in a failover. "Expired" would tell the client not to try again.
             Some(Outcome::Aborted) => {
                 Err(txn_table::refusal(ReadView::newest(&self.store), txn).unwrap_or(why_aborted).into())

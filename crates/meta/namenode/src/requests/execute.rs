@@ -94,7 +94,7 @@ impl Coordinator {
         let mut executed = self.run_request(peer, open, request, unseen, Some(permit)).await?;
         if let Executed::Open { results, .. }
         | Executed::NeedCopies { results, .. }
-        | Executed::Committed { results: Some(results) } = &mut executed
+        | Executed::Committed { results: Some(results), .. } = &mut executed
         {
             self.add_tickets(peer, results);
         }
@@ -276,7 +276,7 @@ impl Coordinator {
                 let latency = self.host.now() - asked;
                 self.commits.lock().record(latency);
                 ended(&mut progress, Outcome::Committed);
-                Ok(progress.answered(Executed::Committed { results: Some(steps.results) }))
+                Ok(progress.answered(Executed::Committed { results: Some(steps.results), mark: None }))
             }
             Decision::Aborted(error) => {
                 self.commits.lock().record_refusal(&error);

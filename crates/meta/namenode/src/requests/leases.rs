@@ -72,6 +72,7 @@ impl Coordinator {
             marks: Marks::default(),
             host,
             run_folder,
+            silent_rounds: 0,
         };
         let id = txn_table::new_session_id(draft);
         txn_table::put_session(draft, id, &row);

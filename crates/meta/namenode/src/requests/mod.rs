@@ -70,7 +70,11 @@ impl Coordinator {
                     let steps = request.steps.iter().chain(request.replayed.iter().flatten());
                     steps.flatten().try_for_each(Op::check_user_note)?;
                 }
+                let has_receipts = !request.receipts.is_empty();
                 match self.execute(peer, applicant, request).await? {
+                    Executed::Committed { results, .. } if has_receipts => {
+                        Ok(Response::Executed(Executed::Committed { results, mark: self.commit_mark() }))
+                    }
                     Executed::PutOff if call.format < Format(3) => {
                         Err(Refusal::Busy("this transaction waits for other large ones to end".into()))
                     }

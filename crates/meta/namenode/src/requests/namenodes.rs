@@ -52,9 +52,12 @@ impl Coordinator {
             }
             // A reign is at least the time at which it began, so no version is used twice even if every disk is rolled back.
             next.version = next.version.max(self.leadership.reign().0);
-            self.change(move |_, draft| {
+            self.change(move |this, draft| {
                 if txn_table::namenodes(draft.view()).version <= list.version {
                     txn_table::set_namenodes(draft, &next);
+                    for dropped in list.names().filter(|name| next.get(*name).is_none()) {
+                        txn_table::note_retired(draft, dropped, this.host.wall_clock().as_millis() as u64);
+                    }
                 }
             })
             .await?;

@@ -35,6 +35,7 @@ impl Coordinator {
                 return Err(refusal.into());
             }
         };
+        self.revocations.check_user(&user)?;
         check_count(&steps)?;
         let is_small = |op: &Op| matches!(op, Op::Stat { .. } | Op::Expect { .. });
         let has_small_answer =

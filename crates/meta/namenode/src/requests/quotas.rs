@@ -6,7 +6,7 @@ use pactfs_types::quota::QuotaSubject;
 use pactfs_types::{Error, Identity, Position, TxnId};
 
 use crate::coordinator::Coordinator;
-use crate::quotas::check_uncommitted;
+use crate::quotas::{check_hoard, check_uncommitted};
 use crate::rights::rights_of;
 
 impl Coordinator {
@@ -26,8 +26,11 @@ impl Coordinator {
     pub(super) fn check_overdraft(&self, peer: &Identity, txn: TxnId, stored_bytes: u64) -> Result<(), Error> {
         let Some(session) = self.sessions.get_own(txn.session, peer)? else { return Ok(()) };
         let reported = self.overdrafts.read().check(txn);
-        let checked =
-            reported.and_then(|()| check_uncommitted(ReadView::newest(&self.store), &session.user, stored_bytes));
+        let (view, user) = (ReadView::newest(&self.store), &session.user);
+        let hoarded_bytes = self.hoards.read().get(&user.name).copied();
+        let checked = reported
+            .and_then(|()| check_uncommitted(view, user, stored_bytes))
+            .and_then(|()| hoarded_bytes.map_or(Ok(()), |bytes| check_hoard(view, user, bytes)));
         checked.inspect_err(|refusal| self.auditor.note_refusal(peer, Some(&session.user), None, refusal))
     }
 }

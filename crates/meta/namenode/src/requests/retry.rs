@@ -63,7 +63,7 @@ enum PassResult<T> {
 enum Wait {
     /// It would keep the sequencer for long, and must wait for its user's others of that kind.
     Long,
-    /// The members have no room for it, but a namenode that is away may have.
+    /// The members have no room for it, but a namenode that is away may have, or they may after a flush.
     Room,
     /// Some of its large copies' extents have been written ahead, and more may be left.
     Staging,
@@ -166,7 +166,7 @@ impl Coordinator {
             if waited.to_be_long && self.stage(draft, open, transaction) {
                 return Some(Wait::Staging);
             }
-            if let Some(claim) = self.file_leases.claim_for(transaction, open.session.holder()) {
+            if let Some(claim) = self.file_leases.claim_for(transaction.files_edited_in(draft), open.session.holder()) {
                 return Some(Wait::Lease(claim));
             }
         }
@@ -178,7 +178,7 @@ impl Coordinator {
         let is_open = open.session.allows(open.id.seq) && txn_table::recorded(draft.view(), open.id).is_none();
         let bytes_before = draft.bytes();
         let has_staged = is_open && !self.reserve.is_short_for(transaction, &self.pins) && draft.stage(transaction);
-        self.reserve.charge_bytes(draft.bytes().saturating_sub(bytes_before));
+        self.reserve.charge_growth(transaction.user(), draft.bytes().saturating_sub(bytes_before));
         has_staged
     }
 

@@ -4,7 +4,8 @@ use pactfs_namespace::ReadView;
 use pactfs_types::config::check_copies;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::delegation::Warrant;
-use pactfs_types::ticket::{Bearer, WriteTicket};
+use pactfs_types::history::CommitMark;
+use pactfs_types::ticket::{Bearer, Signed, WriteTicket};
 use pactfs_types::{BlockId, Error, FilesystemId, Format, Identity, NAME_BYTES_MAX, NodeName, Role, TxnId};
 use std::sync::Arc;
 
@@ -73,6 +74,13 @@ impl Coordinator {
             Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity, mark }))
         });
         tickets.collect::<Result<_, _>>().map(Response::Tickets)
+    }
+
+    /// For a commit that is decided. Datanodes of an earlier format could not be told of it.
+    pub(super) fn commit_mark(&self) -> Option<Box<Signed<CommitMark>>> {
+        (ReadView::newest(&self.store).format_in_force() >= Some(Format(7))).then_some(())?;
+        let (reign, mark) = (self.leadership.reign(), self.block_manager.history_mark()?);
+        Some(Box::new(self.ticket_key.sign(CommitMark { reign, mark })))
     }
 
     pub(crate) fn note_allegiance(&self, peer: &Identity, filesystem: Option<FilesystemId>) {

@@ -11,6 +11,7 @@ mod snapshot_expiry;
 mod snapshot_schedules;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use pactfs_host::Task;
@@ -18,11 +19,12 @@ use pactfs_namespace::ReadView;
 use pactfs_replica::Deposed;
 
 use crate::coordinator::Coordinator;
+use crate::silence::LEASE_ROUNDS;
 use crate::txn_table::{self, Forgetting, ServedTime};
 
-/// Into how many rounds a lease, and the keeping of an outcome, are divided.
-const LEASE_ROUNDS: u32 = 40;
+/// Into how many rounds the keeping of an outcome is divided.
 const RETENTION_ROUNDS: u32 = 360;
+const REVOCATIONS_LOOK_GAP: Duration = Duration::from_millis(200);
 
 impl Coordinator {
     pub(crate) fn start_upkeep(self: &Arc<Self>) -> Vec<Task> {
@@ -38,9 +40,18 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().serve_schedules_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
+            self.host.spawn(self.clone().review_hoards_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),
             self.host.spawn(self.clone().make_room_forever()),
+            self.host.spawn(self.clone().record_lost_revocations_forever()),
         ]
+    }
+
+    async fn record_lost_revocations_forever(self: Arc<Self>) {
+        loop {
+            self.host.sleep(REVOCATIONS_LOOK_GAP).await;
+            _ = self.record_lost_revocations().await;
+        }
     }
 
     async fn expire_sessions_forever(self: Arc<Self>) {

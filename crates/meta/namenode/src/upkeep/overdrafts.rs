@@ -1,18 +1,40 @@
-//! The periodic review of what open transactions have stored, against their users' [quotas](crate::quotas).
+//! The periodic review of what open transactions have stored, and of what pins keep, against their users' [quotas](crate::quotas).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pactfs_namespace::ReadView;
+use pactfs_namespace::{ReadView, hoarded_bytes};
 
 use crate::coordinator::Coordinator;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// By then a client that is still writing has asked for tickets, and been told why it gets none.
 const REVIEWS_BEFORE_ABORT: u32 = 10;
+const HOARDS_LOOK_GAP: Duration = Duration::from_millis(250);
+/// Counting hoards takes no more than this fraction of one thread's time.
+const PAUSE_PER_COUNT: u32 = 10;
 
 impl Coordinator {
+    pub(super) async fn review_hoards_forever(self: Arc<Self>) {
+        loop {
+            let (began, space) = (self.host.now(), self.block_manager.space());
+            let room_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
+            let much_bytes = room_bytes / 2 / u64::from(self.config.layout.copies);
+            let mut hoards = Default::default();
+            // One that is down may bring room back.
+            if space.pinned_bytes > much_bytes && self.block_manager.datanodes().iter().all(|it| it.live || it.draining)
+            {
+                let (store, (mut pins, narrow)) = (self.store.clone(), self.pins.all());
+                narrow.iter().for_each(|pin| *pins.entry(pin.position()).or_default() += 1);
+                hoards = self.host.blocking(move || hoarded_bytes(&store, pins)).await;
+                hoards.retain(|_, bytes| *bytes > much_bytes);
+            }
+            *self.hoards.write() = hoards;
+            self.host.sleep(HOARDS_LOOK_GAP.max((self.host.now() - began) * PAUSE_PER_COUNT)).await;
+        }
+    }
+
     pub(super) async fn review_overdrafts_forever(self: Arc<Self>) {
         loop {
             self.host.sleep(REVIEW_EVERY).await;

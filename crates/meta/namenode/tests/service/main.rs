@@ -223,9 +223,11 @@ async fn contend_for_one_row(namenodes: Namenodes, rivals: u64, mkdirs: usize) {
         let make = Op::Mkdir { path: path("/hot"), parents: true, mode: None };
         let step = [vec![make; mkdirs], vec![Op::ReadNote { path: path("/hot") }, write]].concat();
         match ada.begin(seq, step, true).await {
-            Ok(Executed::Committed { results: Some(mut results) }) => Some(results.remove(0).unwrap().remove(mkdirs)),
+            Ok(Executed::Committed { results: Some(mut results), .. }) => {
+                Some(results.remove(0).unwrap().remove(mkdirs))
+            }
             // The answer to a request that was sent again.
-            Ok(Executed::Committed { results: None }) => None,
+            Ok(Executed::Committed { results: None, .. }) => None,
             other => panic!("{other:?}"),
         }
     }))
@@ -351,7 +353,7 @@ async fn the_last_number_does_not_open_again_when_outcomes_are_forgotten() {
     let outcome = eve.ask(Request::Outcome { txn: eve.txn(u64::MAX) }).await;
     assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Committed))), "{outcome:?}");
     let again = eve.begin(u64::MAX, vec![mkdir("/again")], true).await;
-    assert!(matches!(again, Ok(Executed::Committed { results: None })), "{again:?}");
+    assert!(matches!(again, Ok(Executed::Committed { results: None, .. })), "{again:?}");
 }
 
 #[tokio::test]
@@ -403,7 +405,7 @@ impl Session {
     async fn make_file(&self, mode: u16) -> InodeId {
         let create = Op::Create { path: path("/f"), if_exists: IfExists::Refuse, mode: Some(mode) };
         let made = self.begin(0, vec![create, Op::Stat { path: path("/f"), follow: false }], true).await;
-        let Ok(Executed::Committed { results: Some(results) }) = made else { panic!("{made:?}") };
+        let Ok(Executed::Committed { results: Some(results), .. }) = made else { panic!("{made:?}") };
         let Ok([_, Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
         stat.inode
     }

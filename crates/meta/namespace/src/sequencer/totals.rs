@@ -157,6 +157,9 @@ impl Totalling {
         for (&folder, rows) in &self.trees {
             let (Some(before), Some(after)) = rows else { continue };
             let Some(FolderQuota { quota, set_at }) = view.get(&FolderQuota::key(folder)) else { continue };
+            if after.sums.bytes > before.sums.bytes && is_in_removed_tree(view, folder) {
+                continue;
+            }
             let which = || match view.inode_at(&set_at) == Some(folder) {
                 true => format!("folder {set_at}"),
                 false => format!("the folder that was {set_at}"),
@@ -182,6 +185,12 @@ impl Totalling {
         }
         if is_undecided { Err(Error::uncounted()) } else { Ok(()) }
     }
+}
+
+/// Until such a tree is taken apart it counts the files that have other names too, but its quotas have gone with it.
+fn is_in_removed_tree(view: ReadView<'_>, folder: InodeId) -> bool {
+    let mut above = std::iter::successors(Some(folder), |&folder| view.holder(folder)).take(TRACED_FOLDERS_MAX);
+    view.removed_folders() > 0 && above.any(|folder| folder != InodeId::ROOT && view.activity(folder).links == 0)
 }
 
 impl Draft {

@@ -99,6 +99,7 @@ impl Transaction {
         if matches!(edit, FileEdit::Append(_)) {
             // The refusal tells the caller something about the size.
             self.read_size(file);
+            self.parents.blind_files.remove(&file);
         }
         Err(Error::invalid(format!("{path} would reach past {FILE_BYTES_MAX} bytes, the most that a file can hold")))
     }

@@ -1,4 +1,4 @@
-//! Semantic conflict resolution for `mkdir -p`, so that two transactions which both make `/a/b` can both commit.
+//! Semantic conflict resolution for `mkdir -p`, so that two transactions which both make `/a/b` can both commit; and for appends.
 //!
 //! `mkdir -p` gives the same answer whether or not the folder was there. So if a rival has made `/a` by the time that
 //! we commit, we can act as if we had found it: our own `/a` is dropped, and what we put in it goes into the rival's.
@@ -9,15 +9,24 @@
 //! - We have the rights that we used, and what we made there would have inherited the same.
 //!
 //! Otherwise the name counts as a free one that has been taken, which is a conflict.
+//!
+//! An append or a write that makes its file if need be is [blind](is_blind) in the same way. If nothing else has touched our
+//! file, its edits go to the rival's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_types::InodeId;
 use pactfs_types::batch::RowValue;
+use pactfs_types::op::{IfExists, Op};
 
 use crate::rows::key::{Key, Table};
 use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode};
+
+/// Whether `op` gives the same answer for a file that we have made as for a rival's that we may write.
+pub(super) fn is_blind(op: &Op) -> bool {
+    matches!(op, Op::Create { if_exists: IfExists::Keep, mode: None, .. } | Op::Write { .. })
+}
 
 /// The folders that `mkdir -p` has made, and that could as well have been there.
 #[derive(Default)]
@@ -26,6 +35,10 @@ pub(super) struct Parents {
     pub mergeable: BTreeMap<InodeId, Key>,
     /// Those in which a name has been looked up.
     pub searched: BTreeSet<InodeId>,
+    /// The files that only blind operations have made and touched, with the keys of their names.
+    pub blind_files: BTreeMap<InodeId, Key>,
+    /// Whether the running operation is one.
+    pub is_blind: bool,
 }
 
 impl Parents {
@@ -44,6 +57,19 @@ impl Parents {
     pub fn undo_from(&mut self, first: InodeId) {
         self.mergeable.split_off(&first);
         self.searched.split_off(&first);
+        self.blind_files.split_off(&first);
+    }
+
+    /// The running operation has read a row that the transaction wrote.
+    pub fn read_own(&mut self, key: &Key, value: &RowValue) {
+        if self.is_blind || self.blind_files.is_empty() {
+            return;
+        }
+        if key.is_in(Table::Entry) {
+            self.blind_files.remove(&decode::<DirEntry>(value).inode);
+        } else if key.is_in(Table::Inode) {
+            self.blind_files.remove(&key.parts().take());
+        }
     }
 
     /// Some operation other than `mkdir -p` has named it.
@@ -52,7 +78,7 @@ impl Parents {
     }
 }
 
-/// The folders of ours that give way to a rival's.
+/// The folders and files of ours that give way to a rival's.
 #[derive(Default)]
 pub(crate) struct Merge {
     pub(super) onto: BTreeMap<InodeId, InodeId>,

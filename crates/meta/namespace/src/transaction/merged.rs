@@ -1,11 +1,14 @@
 //! Planning the [merge of missing parents](super::merge) at commit, and rewriting a transaction's changes by it.
 
+use std::collections::BTreeSet;
+
 use super::resolve::{SEARCH, WRITE};
 use super::{Touch, Transaction};
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
 use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode, NAMED_PINS};
+use crate::sequencer::Draft;
 use crate::sequencer::removers::Removers;
 use pactfs_types::InodeId;
 use pactfs_types::batch::RowValue;
@@ -18,12 +21,7 @@ impl Transaction {
     pub(super) fn plan_merge(&self, latest: &impl Latest) -> Merge {
         let mut merge = Merge::default();
         for (&ours, name) in &self.parents.mergeable {
-            let unchanged = !latest.may_have_changed(name, self.snapshot());
-            let Some(rivals_name) = merge.moved(name).or_else(|| (!unchanged).then(|| name.clone())) else { continue };
-            let Some(DirEntry { inode: theirs, kind: Kind::Dir }) = latest.view().get(&rivals_name) else { continue };
-            // Ours is missing if its step failed.
-            let Some(own) = self.view().get::<Inode>(&Inode::key(ours)) else { continue };
-            let Some(rival) = latest.view().get::<Inode>(&Inode::key(theirs)) else { continue };
+            let Some((own, theirs, rival)) = self.rival_of(ours, name, latest, &merge) else { continue };
             if self.parents.searched.contains(&ours) && !(self.may(&rival, SEARCH) && rival.bequeaths_as(&own)) {
                 continue;
             }
@@ -31,7 +29,39 @@ impl Transaction {
             merge.dropped.extend([name.clone(), Inode::key(ours)]);
             merge.read_only.extend((!self.may(&rival, WRITE)).then_some(ours));
         }
+        let mut taken = BTreeSet::new();
+        for (&ours, name) in &self.parents.blind_files {
+            let Some((_, theirs, rival)) = self.rival_of(ours, name, latest, &merge) else { continue };
+            let needs_disarming = rival.mode != rival.mode_without_set_id() && !self.owns(&rival);
+            // We may have reached an older file, or one with two names, by another name too.
+            let is_new = self.snapshot.view().row(&Inode::key(theirs)).is_none();
+            if self.may(&rival, WRITE) && !needs_disarming && is_new && taken.insert(theirs) {
+                merge.onto.insert(ours, theirs);
+                merge.dropped.extend([name.clone(), Inode::key(ours)]);
+            }
+        }
         merge
+    }
+
+    /// Our own row, and what a rival has made of the same kind under the same name.
+    fn rival_of(
+        &self,
+        ours: InodeId,
+        name: &Key,
+        latest: &impl Latest,
+        merge: &Merge,
+    ) -> Option<(Inode, InodeId, Inode)> {
+        let changed = || latest.may_have_changed(name, self.snapshot()).then(|| name.clone());
+        let DirEntry { inode: theirs, kind } = latest.view().get(&merge.moved(name).or_else(changed)?)?;
+        // Ours is missing if its step failed.
+        let own = self.view().get::<Inode>(&Inode::key(ours)).filter(|own| own.kind == kind)?;
+        Some((own, theirs, latest.view().get(&Inode::key(theirs))?))
+    }
+
+    /// The files of others' making whose bytes it would change if it committed now.
+    pub fn files_edited_in(&self, draft: &Draft) -> Vec<InodeId> {
+        let merge = if self.parents.blind_files.is_empty() { Merge::default() } else { self.plan_merge(draft) };
+        self.writes.contents.keys().map(|&file| merge.inode(file)).filter(|&file| !self.made(file)).collect()
     }
 
     /// The rows that the commit writes.
@@ -67,15 +97,21 @@ impl Transaction {
 
     /// What the commit does to the hot fields of each inode.
     pub(crate) fn touches(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Touch)> {
-        self.writes.touches.iter().filter(|(inode, _)| !self.discarded(**inode)).map(|(&inode, &touch)| {
-            // A folder whose only new names were merged away has not changed, and must spoil nobody's listing.
-            let names = || self.writes.rows.rows.range(DirEntry::after(inode, None));
-            let unchanged = !merge.is_empty()
-                && touch.kind == Kind::Dir
-                && inode != NAMED_PINS
-                && names().all(|(key, _)| merge.drops(key));
-            (merge.inode(inode), Touch { changed: touch.changed && !unchanged, ..touch })
-        })
+        let is_left_alone =
+            |file, touch: &Touch| touch.kind == Kind::File && !touch.changed && merge.inode(file) != file;
+        self.writes
+            .touches
+            .iter()
+            .filter(move |(inode, touch)| !self.discarded(**inode) && !is_left_alone(**inode, touch))
+            .map(|(&inode, &touch)| {
+                // A folder whose only new names were merged away has not changed, and must spoil nobody's listing.
+                let names = || self.writes.rows.rows.range(DirEntry::after(inode, None));
+                let unchanged = !merge.is_empty()
+                    && touch.kind == Kind::Dir
+                    && inode != NAMED_PINS
+                    && names().all(|(key, _)| merge.drops(key));
+                (merge.inode(inode), Touch { changed: touch.changed && !unchanged, ..touch })
+            })
     }
 }
 

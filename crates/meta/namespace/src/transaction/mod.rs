@@ -262,6 +262,7 @@ impl Transaction {
 
     fn read_bytes(&mut self, key: Key) -> Option<RowValue> {
         if let Some(own) = self.writes.rows.rows.get(&key) {
+            own.iter().for_each(|value| self.parents.read_own(&key, value));
             return own.clone();
         }
         let row = self.snapshot.view().row(&key);

@@ -57,6 +57,12 @@ impl Transaction {
                 self.expected = Some(self.make_at(&place, Kind::File, mode, None)?);
                 Ok(())
             }
+            (None, IfExists::Keep) if place.is_first_look => {
+                let file = self.make_at(&place, Kind::File, mode, None)?;
+                let name = place.name.as_deref().map(|name| DirEntry::key(place.folder_id(), name));
+                self.parents.blind_files.extend(name.map(|name| (file, name)));
+                Ok(())
+            }
             (None, _) | (_, IfExists::Refuse) => self.make_at(&place, Kind::File, mode, None).map(drop),
             (Some(DirEntry { kind, .. }), _) if kind != Kind::File => Err(not_a_file(kind, path)),
             (Some(_), IfExists::Keep) => Ok(()),

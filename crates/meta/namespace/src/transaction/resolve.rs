@@ -54,7 +54,7 @@ pub(super) struct Resolved<'p> {
     pub entry: Option<DirEntry>,
     /// Whether the path ends in a slash, or the target of a link that was followed at its end does.
     pub must_be_folder: bool,
-    /// Whether a `mkdir -p` is the first to look up this name.
+    /// Whether a `mkdir -p` or a blind write is the first to look up this name.
     pub is_first_look: bool,
     /// Who owns the symbolic links that were followed, and so chose where the path leads.
     pub link_owners: Vec<String>,
@@ -204,7 +204,8 @@ impl Transaction {
             }
             let last = names.is_empty();
             let key = DirEntry::key(place.folder_id(), &name);
-            place.is_first_look = walk == Resolution::MakingFolders && !self.reads.has_row(&key);
+            place.is_first_look =
+                (walk == Resolution::MakingFolders || self.parents.is_blind) && !self.reads.has_row(&key);
             place.entry = if last { self.read(key.clone()) } else { self.read_on_the_way(key.clone()) };
             if let Some(entry) = place.entry.filter(|_| self.rechecks_rights) {
                 self.require_still_in_reach(&key, entry, path)?;
@@ -285,7 +286,12 @@ impl Transaction {
     /// own, or what `access`, if any, allows both its group and others. We do not know his groups. He must be able to
     /// get there too, though for what is his own, folders that the superuser has named herself are let pass.
     pub(super) fn check_not_misled(&mut self, place: &Resolved<'_>, id: InodeId, access: Option<u16>) -> Result<()> {
-        if !self.user.superuser || self.made(id) {
+        if !self.user.superuser || place.link_owners.is_empty() {
+            return Ok(());
+        }
+        if self.made(id) {
+            // A rival's file in its place might not pass.
+            self.parents.blind_files.remove(&id);
             return Ok(());
         }
         let user = self.user.clone();

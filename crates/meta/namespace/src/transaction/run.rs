@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use super::{FIRST_INODE_INDEX, Transaction};
 
 use super::content::FileEdit;
-use super::inspect;
+use super::{inspect, merge};
 
 /// About the most that the answers to one step may take, so that they fit in a frame.
 const ANSWER_BYTES_MAX: usize = 32 << 20;
@@ -103,6 +103,7 @@ impl Transaction {
                     | Op::Link { .. }
                     | Op::ExpectLastLink { .. }
             );
+        self.parents.is_blind = merge::is_blind(op);
         let answer = self.run_op(op);
         let effect = match () {
             () if self.inodes_made > inodes_made => OpEffect::MadeInode,

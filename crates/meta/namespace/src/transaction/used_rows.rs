@@ -48,6 +48,8 @@ impl Transaction {
             return Err(Error::invalid("only a transaction that can commit keeps a record of what it reads"));
         }
         self.spend(2 * (self.reads.keys().count() + self.writes.rows.rows.len() + self.writes.touches.len()))?;
+        // The answer says which file each new name leads to.
+        self.parents.blind_files.clear();
         let mut jobs = JobFolders(self.jobs_folder().map(|jobs| (jobs, true)).into_iter().collect());
         let mut used = self.rows_written(&mut jobs);
         let mut names = FxHashMap::default();

@@ -130,3 +130,16 @@ fn a_rename_within_a_full_folder_commits_during_its_count() {
     finish_counts(&mut script);
     script.play("now append /one/0 2 => no_space");
 }
+
+#[test]
+fn a_removed_folders_quota_does_not_bind_a_file_that_has_another_name() {
+    check(
+        "
+        now mkdirs /q/in; put /q/in/f 123; ln /q/in/f /outside
+        now folder-quota /q 4 100; folder-quota /q/in 4 100
+        now append /outside 45 => no_space
+        now rm-r /q
+        now append /outside 45
+    ",
+    );
+}

@@ -94,3 +94,50 @@ fn a_merge_that_an_early_check_allowed_can_still_be_lost() {
     assert!(txn.looks_stale(&fs.decided_rows()));
     assert_eq!(fs.commit(&txn).unwrap_err().kind, ErrorKind::Conflict);
 }
+
+#[test]
+fn appends_and_writes_that_make_the_same_file_all_commit() {
+    check(
+        "
+        a append /log one; mkdirs /x; append /x/log 1
+        b append /log two; append /log three; mkdirs /x; append /x/log 2
+        c write /log 1 N
+        a commit
+        b commit
+        c commit
+        now cat /log => oNetwothree
+        now cat /x/log => 12
+        now ls / => log x
+    ",
+    );
+}
+
+#[test]
+fn an_append_that_could_tell_that_it_made_its_file_still_conflicts() {
+    let telling = [
+        "append /log 2; cat /log",
+        "append /log 2; stat /log",
+        "append /log 2; ls /",
+        "append /log 2; chmod /log 600",
+        "append /log 2; mv /log /old",
+        "append /log 2; ln /log /other",
+        "append /log 2; cp /log /copy",
+        "append /log 2; rm /log; mkdir /other",
+        "append /log 2; truncate /log 1",
+        "create /log; append /log 2",
+        "stat /log => not_found \n b append /log 2",
+    ];
+    for steps in telling {
+        check(&format!("a append /log 1 \n b {steps} \n a commit \n b commit => conflict"));
+    }
+}
+
+#[test]
+fn an_append_goes_only_to_a_new_file_that_it_may_write_and_reaches_by_one_name() {
+    for rival in ["append /log 1", "mkdir /log", "append /log 1; chmod /log 4777"] {
+        check(&format!("a/ann {rival} \n b/bob append /log 2 \n a commit \n b commit => conflict"));
+    }
+    check("now put /old 1 \n a ln /old /log \n b append /log 2; cat /old \n a commit \n b commit => conflict");
+    check("a put /log 1; ln /log /same \n b append /log 2; append /same 3 \n a commit \n b commit => conflict");
+    check("a/ann append /log 1; chmod /log 666 \n b/bob append /log 2 \n a commit \n b commit \n now cat /log => 12");
+}

@@ -170,13 +170,15 @@ impl World {
     /// Work in a folder that is made first, or else the removal that lets it be missing again.
     fn actions_with_parents(&mut self) -> Vec<Action> {
         let (folder, name) = (self.path(), self.pick(&["a", "d", "e", "f"]));
-        let work = match self.rng.random_range(0..16) {
+        let work = match self.rng.random_range(0..22) {
             0..3 => return parse(&format!("rm-r {}", &folder[..2])),
             3..6 => self.actions(),
             6..8 => vec![],
             8..10 => parse(&format!("chmod {folder} {}", self.pick(&["777", "777", "2777", "700"]))),
             10 => parse(&format!("mv {} {folder}/{name}", self.path())),
             11 => parse(&format!("mkdir {folder}/{name}")),
+            16..20 => parse(&format!("append {folder}/{name} y")),
+            20.. => parse(&format!("write {folder}/{name} 1 z")),
             _ => parse(&format!("put {folder}/{name} x")),
         };
         parse(&format!("mkdirs {folder}")).into_iter().chain(work).collect()

@@ -48,7 +48,7 @@ impl Forger {
         step.extend((1..maps).map(|map| Op::Link { target: record(0), path: record(map) }).chain(more(txn)));
         let answer = eve.commit(txn, step, Vec::new()).await;
         assert!(
-            matches!(&answer, Ok(Executed::Committed { results: Some(results) }) if results[0].is_ok()),
+            matches!(&answer, Ok(Executed::Committed { results: Some(results), .. }) if results[0].is_ok()),
             "{answer:?}"
         );
     }

@@ -141,7 +141,9 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                 }
                 datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) | datanode::Request::Renew(_) => {}
                 datanode::Request::PutFrom { .. } | datanode::Request::AskAddress | datanode::Request::Crowd(_) => {}
-                datanode::Request::PutFragment(_) | datanode::Request::GetFragment(_) => {}
+                datanode::Request::PutFragment(_)
+                | datanode::Request::GetFragment(_)
+                | datanode::Request::Witness(_) => {}
             }
             _ = datanode.call_with_body(&request, body, LONG).await.expect("it answers");
         }

@@ -1,0 +1,63 @@
+//! Fair sharing by dynamic thresholds, as switches share a buffer: the first part of the [reserve](crate::disk_reserve), from
+//! which each user may take only a fraction of what is left.
+//!
+//! Whoever fills the namenodes goes on into this room, and is stopped with two thirds of it untouched. Others then go on.
+//! No quota need be set, and nobody has to be found guilty.
+//!
+//! Commits are charged more than they take, and some rows are freed again. So the accounts are cut down to what the disks show,
+//! the smallest first: a user who only rewrites is never stopped, and that gives nothing back to one who has filled them.
+//! They are kept in memory, so each namenode that becomes the coordinator starts afresh, with the room that is then left.
+
+use std::collections::BTreeMap;
+
+/// For each byte that a user has taken, so many must be left.
+const LEFT_PER_TAKEN: i64 = 2;
+
+#[derive(Default)]
+pub(crate) struct LastRoom {
+    taken: BTreeMap<String, i64>,
+}
+
+impl LastRoom {
+    pub fn admits(&self, user: &str, bytes: i64, left_bytes: i64) -> bool {
+        (self.taken.get(user).unwrap_or(&0) + bytes) * LEFT_PER_TAKEN <= left_bytes - bytes
+    }
+
+    pub fn take(&mut self, user: &str, bytes: i64) {
+        *self.taken.entry(user.to_owned()).or_default() += bytes;
+    }
+
+    /// No more than `used_bytes` of it is in use.
+    pub fn settle(&mut self, mut used_bytes: i64) {
+        let mut accounts = Vec::from_iter(self.taken.values_mut());
+        accounts.sort_by_key(|taken| -**taken);
+        for taken in accounts {
+            *taken = used_bytes.min(*taken);
+            used_bytes -= *taken;
+        }
+        self.taken.retain(|_, taken| *taken > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_users_rewrites_are_never_stopped_and_win_nothing_back_for_one_who_fills() {
+        let (mut room, mut used) = (LastRoom::default(), 0);
+        for _ in 0..1000 {
+            if room.admits("eve", 40, 900 - used) {
+                room.take("eve", 40);
+                used += 10;
+            }
+            room.settle(used);
+            if used > 20 {
+                assert!(room.admits("bob", 20, 900 - used));
+                room.take("bob", 20);
+                room.settle(used);
+            }
+        }
+        assert!((200..=300).contains(&used), "{used}");
+    }
+}
