@@ -114,6 +114,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [renovation](renovation.md) | What was removed, moved and renamed so that the layout shows the design, and what did that cost? |
 | [mount](mount.md) | How do unmodified programs take part in a transaction? |
 | [versioned-mount](versioned-mount.md) | How does a mount use the page cache, when other clients change its files? |
+| [merged-stores](merged-stores.md) | What becomes of a store to an outdated version, when nobody can be told? |
 | [mount-rules](mount-rules.md) | What may a mount confirm, and what may it show? |
 | [locks-and-readers](locks-and-readers.md) | What happens when a lock needs a newer version than a reader beside it has? |
 | [mount-speed](mount-speed.md) | How near can the everyday mount come to twice GlusterFS's speed, and still show every commit at once? |

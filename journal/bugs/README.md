@@ -24,7 +24,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
-| [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite fails its mount's readers (open) |
+| [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite failed its mount's readers |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |
@@ -195,7 +195,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder is not fenced (open) |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
-| [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
+| [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later if they are mixed with another's (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
@@ -359,7 +359,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that was made writable afterwards lost its stores in silence |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -387,6 +387,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [local-copies-crowd-out-scratch-writes](local-copies-crowd-out-scratch-writes.md) | Copies of open files took the room of scratch files |
 | [lock-changes-anothers-version](lock-changes-anothers-version.md) | A lock moves a reader that takes none on to a newer version |
 | [lock-fails-for-an-unrelated-log](lock-fails-for-an-unrelated-log.md) | A lock waited or failed for its process's appends to another file |
+| [lock-file-holder-misses-appends-beside-an-uncommitted-one](lock-file-holder-misses-appends-beside-an-uncommitted-one.md) | A lock file's holder missed others' appends beside an uncommitted one of its own |
 | [lock-file-holder-reads-old-ledger](lock-file-holder-reads-old-ledger.md) | A lock file does not bring other open files up to date (open) |
 | [lock-file-is-released-before-its-writes-commit](lock-file-is-released-before-its-writes-commit.md) | A lock file was released before the writes that it guarded had committed |
 | [lock-on-one-byte-lets-the-rest-be-reloaded](lock-on-one-byte-lets-the-rest-be-reloaded.md) | A lock on one byte lets the rest of its file be reloaded (open) |
@@ -421,7 +422,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
 | [mapped-stores-are-lost-in-silence-beside-another-mount](mapped-stores-are-lost-in-silence-beside-another-mount.md) | Half of a file that two mounts had mapped was lost in silence |
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
-| [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read loses its stores in silence (open) |
+| [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read lost its stores in silence |
 | [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
 | [mapping-made-writable-later-loses-its-stores](mapping-made-writable-later-loses-its-stores.md) | A mapping that `mprotect` made writable lost its stores |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
@@ -493,7 +494,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
-| [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount leaves the file's version unchanged until the commit (open) |
+| [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-leaves-version-unchanged](own-write-leaves-version-unchanged.md) | A transaction's own write left the file's version unchanged |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
@@ -546,7 +547,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
 | [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten (open) |
-| [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at a late writable mapping gets `SIGBUS` (open) |
+| [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at an overwritten page of a late writable mapping gets `SIGBUS` (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
@@ -657,7 +658,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [revived-tree-gets-an-open-parent](revived-tree-gets-an-open-parent.md) | `cp --at -r` made a private parent open to all |
 | [revoked-name-reads-with-old-groups-in-a-restore](revoked-name-reads-with-old-groups-in-a-restore.md) | During a restore, the new holder of a name had the old holder's groups |
 | [revoked-reader-stops-others-following](revoked-reader-stops-others-following.md) | A revoked reader kept others from following a log |
-| [revoked-user-fails-later-openers](revoked-user-fails-later-openers.md) | A revoked user's descriptor fails the stores of a later opener (open) |
+| [revoked-user-fails-later-openers](revoked-user-fails-later-openers.md) | A revoked user's descriptor failed the stores of a later opener |
 | [revoked-user-fails-others-writes](revoked-user-fails-others-writes.md) | A revoked user's descriptor fails others' stores (open) |
 | [rewritten-file-changed-before-job-ends](rewritten-file-changed-before-job-ends.md) | A job was called up to date though somebody had overwritten a file that it had read and rewritten |
 | [rewritten-file-changed-in-same-batch](rewritten-file-changed-in-same-batch.md) | A change in the very batch that committed a task was taken for the task's own |
@@ -721,7 +722,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
-| [shutil-move-publishes-a-file-with-lost-writes](shutil-move-publishes-a-file-with-lost-writes.md) | Python's `shutil.move` put a file with lost writes in place (open) |
+| [shutil-move-publishes-a-file-with-lost-writes](shutil-move-publishes-a-file-with-lost-writes.md) | Python's `shutil.move` put a file with lost writes in place |
 | [signal-to-srun-kills-the-steps-children](signal-to-srun-kills-the-steps-children.md) | A signal to `srun` killed the step's children |
 | [silent-datanodes-go-unheard](silent-datanodes-go-unheard.md) | Blank namenodes made a second filesystem, if all the datanodes that remembered the first were silent |
 | [silent-namenode-delays-writes-after-full-disks](silent-namenode-delays-writes-after-full-disks.md) | After the namenodes had been full, one that was paused stalled writes for 2 s more |
@@ -802,8 +803,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [stopping-mount-commits-part-of-an-append](stopping-mount-commits-part-of-an-append.md) | A mount that was stopping committed part of an append |
 | [stopping-mount-confirms-unlocks-and-loses-their-stores](stopping-mount-confirms-unlocks-and-loses-their-stores.md) | A mount that was stopping confirmed unlocks and lost their stores |
-| [store-beside-a-lock-is-lost-in-silence](store-beside-a-lock-is-lost-in-silence.md) | A store with no lock is lost in silence beside a program that locks (open) |
+| [store-beside-a-lock-is-lost-in-silence](store-beside-a-lock-is-lost-in-silence.md) | A store with no lock was lost in silence beside a program that locks |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
+| [store-to-a-changed-byte-is-lost](store-to-a-changed-byte-is-lost.md) | A store to a byte that another client has changed is lost in silence (open) |
 | [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation |
 | [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
@@ -857,7 +859,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unknown-sessions-stall-all-commits](unknown-sessions-stall-all-commits.md) | Requests about a session that does not exist stalled everybody's commits |
 | [unlistable-link-loses-replaced-file](unlistable-link-loses-replaced-file.md) | Replacing an output destroyed a file that was linked to from a folder that could not be listed |
 | [unlock-at-one-gibibyte-hides-a-failed-commit](unlock-at-one-gibibyte-hides-a-failed-commit.md) | An unlock at 1 GiB hid a failed commit |
-| [unlock-hides-writes-to-a-replaced-file](unlock-hides-writes-to-a-replaced-file.md) | An unlock succeeded though writes to a replaced file were lost (open) |
+| [unlock-hides-writes-to-a-replaced-file](unlock-hides-writes-to-a-replaced-file.md) | An unlock succeeded though writes to a replaced file were lost |
 | [unpaid-steps-hold-the-coordinator](unpaid-steps-hold-the-coordinator.md) | Steps that paid nothing for their work held the coordinator's shared threads |
 | [unprinted-answer-exits-0](unprinted-answer-exits-0.md) | A command whose answer went nowhere exited 0 |
 | [unprivileged-worker-shows-commands](unprivileged-worker-shows-commands.md) | A worker that may not mount let tasks see other users' commands |
@@ -868,7 +870,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
-| [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read (open) |
+| [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program could not overwrite new bytes that it had read |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
 | [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
@@ -882,7 +884,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
-| [waiting-move-stalls-its-mount](waiting-move-stalls-its-mount.md) | A move that waits for a count holds up its whole mount (open) |
+| [waiting-move-stalls-its-mount](waiting-move-stalls-its-mount.md) | A move that waited for a count held up its whole mount |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |
 | [wal-database-made-again-is-refused](wal-database-made-again-is-refused.md) | A WAL database that was made again was refused |
 | [wal-reader-answers-from-the-past-after-a-pause](wal-reader-answers-from-the-past-after-a-pause.md) | A WAL connection answered from the past after a pause |

@@ -1,12 +1,13 @@
-# An append after another client's overwrite fails its mount's readers (open)
+# An append after another client's overwrite failed its mount's readers
 
 **Showed.** Seed 3 of the mount's model died as it read a mapping. Another client had overwritten part of the file, and the reader's own mount then appended. A script gets `ESTALE` from `read` in the same way.
-The guide allows that only if the append lands elsewhere than it was shown.
 
-**Cause.** By reading, `commit_layer` calls `diverge_at` whenever the file's version has changed, even if its size has not.
+**Cause.** The node's readers were broken off whenever the file's version had changed, even if its size had not.
 
-**Fix.** None has been tried. The append could first be sent again on the condition that the size is the same.
+**Fix.** If the size is the same, the append is sent again for that version. If that is overtaken too, it goes to the true end as before, so it never starves.
 
-**Test.** `bugs/open/append-after-overwrite-fails-readers`. The model passes over this case, in `is_displaced`.
+**Cost.** One more request for each such commit, while the node has readers.
+
+**Test.** `mount::appends::an_append_after_anothers_overwrite_fails_readers_only_once_it_lands_elsewhere`. The mount's model excuses this case no more.
 
 **Found by.** The mount's model, once it [excused less](../reviews/strict-checks.md).

@@ -1,11 +1,11 @@
-# A write through a transaction's mount leaves the file's version unchanged until the commit (open)
+# A write through a transaction's mount left the file's version unchanged until the commit
 
 **Showed.** Under `pactfs run --mount`, `stat --json` gives the same `version` before and after a program has rewritten the file through the mount.
 
-**Cause.** `Stat::edits` leaves out the mount's edits, since the mount uses it to tell commands' edits from its own.
+**Cause.** `Stat::edits` left out the mount's edits, since the mount uses it to tell commands' edits from its own.
 
-**Fix.** None has been tried. It needs a second count in `Stat`, which the socket of a joined process cannot carry yet.
+**Fix.** It counts them for a caller that asks for the version, which the mount never does. So no second count and no new format is needed.
 
-**Test.** `bugs/open/own-mounts-write-leaves-version-unchanged`.
+**Test.** `mount::commands_beside::each_write_through_the_mount_gives_a_new_version`.
 
 **Found by.** Reading, while [its sibling](own-write-leaves-version-unchanged.md) was mended.

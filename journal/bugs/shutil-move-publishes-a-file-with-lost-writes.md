@@ -1,15 +1,13 @@
-# Python's `shutil.move` put a file with lost writes in place (open)
+# Python's `shutil.move` put a file with lost writes in place
 
 **Showed.** `bzip2` passed a quota and exited 0. `sync` succeeded, and `shutil.move` replaced a good result by the empty file.
 
-**Cause.** Only the rename was refused, which that library takes as its cue to copy. An `fsync` knew only of its own node's loss.
+**Cause.** Only the rename was refused, which that library takes as its cue to copy. A first fix barred the refused process from reading every version, which [barred a file that had been mended](mended-file-stays-unreadable.md). A second barred only the version that lacked the writes, so another client's append lifted it.
 
-**Fixed in part.** The process whose rename or link was refused cannot open the file read-only, until that has been emptied or renamed. An `fsync` of a read-only descriptor reports any loss that is still untold (`losses.rs`). Both apply only to the version that the lost writes were to follow.
+**Fix.** That version stays barred. The one that the file had at the refusal, with whatever is appended to it, is barred for one `open`, which is the copy's. `sync FILE` goes on failing after appends (`losses.rs`).
 
-**Cost.** To look at such a file, that process must use another.
+**Cost.** If another client had mended the file before the rename, the move fails once, as a plain rename does.
 
-**Why the rest is open.** At first both applied to every version, which [barred a file that had been mended](mended-file-stays-unreadable.md). The mount does not know whether another client's version has mended it.
-
-**Test.** `mount::losses::a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy`, and `bugs/open/shutil-move-publishes-a-file-with-lost-writes` for the rest.
+**Test.** `mount::losses::a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy` and `nor_is_it_put_in_place_by_a_copy_after_another_client_has_written_to_it`.
 
 **Found by.** An independent test of the clients.

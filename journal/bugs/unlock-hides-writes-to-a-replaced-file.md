@@ -1,13 +1,13 @@
-# An unlock succeeded though writes to a replaced file were lost (open)
+# An unlock succeeded though writes to a replaced file were lost
 
 **Showed.** A program appended to a ledger under a lock file. Another client had replaced the ledger, and the unlock succeeded.
 
-**Cause.** [An earlier fix](removed-log-fails-sqlites-commit.md) let no removed file fail an unlock, and a replaced file is a removed one.
+**Cause.** [An earlier fix](removed-log-fails-sqlites-commit.md) let no removed file fail an unlock, and a replaced file is a removed one. Deleting that exception failed the unlock of a script whose log had been removed.
 
-**Tried and undone.** That exception was deleted. An independent test of the mount then found that an unlock failed for a script whose log another client had removed.
+**Fix.** The unlock fails if another file has the name, since the lock's next holder will read that. Writes to a file whose name has gone are as good as made just before its removal.
 
-**Why it is open.** The mount cannot tell a replaced ledger from a rotated log.
+**Cost.** A log that is removed and made again fails the unlock too. Those writes are lost, so the error is true. One that is rotated by a rename loses nothing.
 
-**Test.** `bugs/open/unlock-hides-writes-to-a-replaced-file`. A fix must keep `mount::under_locks::an_unlock_succeeds_though_another_client_has_removed_a_log_that_was_written_under_it`.
+**Test.** `mount::under_locks::an_unlock_fails_if_a_file_that_was_written_under_it_has_been_replaced`.
 
 **Found by.** [An independent review](../reviews/fixes-for-0.5.0.md), by reading.

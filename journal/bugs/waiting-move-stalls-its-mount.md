@@ -1,11 +1,13 @@
-# A move that waits for a count holds up its whole mount (open)
+# A move that waited for a count held up its whole mount
 
 **Showed.** While `mv` on a mount moved 336,000 names below a quota, an unrelated `cat` there took 3.4 s, and not 20 ms.
 
-**Cause.** A mount lets no other call go by a path while it renames a folder. Since [a large tree is judged whole](folder-quota-can-be-passed.md), that rename can wait for a count.
+**Cause.** One lock kept all paths still while a folder was renamed. Since [a large tree is judged whole](folder-quota-can-be-passed.md), that rename can wait for a count.
 
-**Fix.** None has been tried. The mount would have to be told of the wait, give up its lock, and try again. We kept the other fix, since a wait ends and a passed quota does not.
+**Fix.** Each folder has a lock, and a request takes those on its path (`paths.rs`). The kernel itself still locks the two parents against new lookups, and holds back other moves between folders, as it does on any filesystem.
 
-**Test.** [A script](../../bugs/open/waiting-move-stalls-its-mount).
+**Cost.** A lock for each folder of a request's path.
+
+**Test.** `mount::slow_moves::a_move_that_waits_holds_up_no_call_outside_its_tree`.
 
 **Found by.** An independent test of the fixes to quotas.

@@ -1,8 +1,8 @@
 //! Committing layers, one at a time and in order.
 //!
 //! Each commit names the version that it replaces, and is refused if the file has another. Safety rests on that, and on no
-//! lease or clock. Appends are then sent again for the true end, and their node is no version of the file any more. Other
-//! writes are lost, and every call that writes to their node fails from then on.
+//! lease or clock. Appends are then sent again for the true end, and their node is no version of the file any more. Stores
+//! that nobody waits for are [merged](crate::merging). Other writes are lost, and every call that writes to their node fails from then on.
 //!
 //! A layer is kept until its outcome is known. After an outage it is sent again, if its first try is found to have aborted.
 
@@ -21,6 +21,7 @@ use crate::call::yield_before_copying;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::nodes::Node;
+use crate::paths::lock_paths;
 use crate::spill::Spill;
 use crate::tree::{Tree, describe};
 
@@ -79,7 +80,7 @@ impl Tree {
         let (is_older, has_stores, are_stores_next, version) = {
             let state = node.state.lock();
             let is_older = state.is_retired && !state.is_secured && !state.is_private;
-            let are_stores_next = state.sealed.front().is_some_and(|layer| !layer.only_appends);
+            let are_stores_next = state.sealed.front().is_some_and(|layer| !state.floats(layer));
             (is_older, state.has_writes_in_place(), are_stores_next, Some(state.version).filter(|_| !state.is_diverged))
         };
         let stays_secured = |other: &Arc<Node>| {
@@ -94,13 +95,14 @@ impl Tree {
             && !self.is_transaction
             && self.versions_of(node).iter().filter(|other| other.number != node.number).any(stays_secured);
         if must_wait {
+            node.state.lock().is_mapped_behind = false;
             node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.is_recalled = true);
             self.lease_news.notify_one();
         }
         must_wait
     }
 
-    async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
+    async fn commit_layer(self: &Arc<Self>, node: &Arc<Node>, layer: &Layer) -> Result<()> {
         yield_before_copying(layer.written_bytes).await;
         let (is_private, doubt) = {
             let state = &mut *node.state.lock();
@@ -131,13 +133,25 @@ impl Tree {
         if node.state.lock().remove_withdrawn() {
             return Ok(());
         }
+        if layer.is_given_up {
+            node.state.lock().settled_size = layer.size;
+            self.retire_first_layer(node, layer).await;
+            return Ok(());
+        }
         let mut resends = 0;
         loop {
-            let is_diverged = node.state.lock().is_diverged;
-            if is_diverged && !layer.only_appends {
-                return Err(self.lose_to(node, FuseError::STALE));
+            let rebased = match self.rebase(node, layer).await {
+                Ok(rebased) => rebased,
+                Err(FuseError::IO) => return Err(self.set_back(node, FuseError::IO)),
+                Err(fault) => return Err(self.lose_to(node, fault)),
+            };
+            if node.state.lock().is_about_to_break_off() {
+                return Ok(());
             }
-            let (txn, sent) = self.send(node, layer, |_| None).await;
+            let version = rebased.as_ref().map(|(_, version)| *version);
+            let expect =
+                |path: &FsPath| version.map(|_| Op::ExpectOpen { path: path.clone(), inode: node.inode, version });
+            let (txn, sent) = self.send(node, rebased.as_ref().map_or(layer, |(layer, _)| layer), expect).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
             {
                 let state = &mut *node.state.lock();
@@ -151,12 +165,23 @@ impl Tree {
                 return Ok(());
             }
             let holder = node.shared.locks.holder(&layer.author.tenant);
+            let (is_diverged, may_merge) = {
+                let state = node.state.lock();
+                (state.is_diverged, state.may_merge(layer))
+            };
             match error.kind {
-                ErrorKind::Exists if layer.only_appends && !is_diverged => {
-                    {
-                        let state = &mut *node.state.lock();
-                        state.diverge_at(state.settled_size);
-                    }
+                // Appends do not contend with a writer that keeps overtaking them.
+                ErrorKind::Exists if layer.only_appends && version.is_some() => {
+                    let state = &mut *node.state.lock();
+                    state.diverge_at(state.settled_size);
+                    return Ok(());
+                }
+                ErrorKind::Exists if version.is_some() => {
+                    self.set_back(node, FuseError(Errno::EBUSY));
+                    return Ok(());
+                }
+                ErrorKind::Exists if (layer.only_appends || may_merge) && !is_diverged => {
+                    node.state.lock().diverge();
                     return Ok(());
                 }
                 ErrorKind::NotFound if node.state.lock().give_up_log() => return Ok(()),
@@ -191,6 +216,30 @@ impl Tree {
         }
     }
 
+    /// For a node that is no version of the file: what to commit, and onto which version, unless that is the layer as it is.
+    async fn rebase(&self, node: &Arc<Node>, layer: &Layer) -> Result<Option<(Layer, FileVersion)>> {
+        let (may_merge, is_read, size) = {
+            let state = node.state.lock();
+            if !state.is_diverged || (layer.only_appends && state.sound_size.is_some()) {
+                return Ok(None);
+            }
+            (state.may_merge(layer), state.reader().is_some(), state.settled_size)
+        };
+        if !layer.only_appends {
+            return if may_merge { self.merge(node, layer).await.map(Some) } else { Err(FuseError::STALE) };
+        }
+        // Appends that land where they were shown have misled no reader, whatever has been overwritten before them.
+        if is_read && !self.is_transaction {
+            match layer.author.tenant.files.lstat(&layer.author.path).await {
+                Ok(newest) if newest.size == size => return Ok(Some((layer.clone(), newest.file_version()))),
+                Err(error) if error.kind == ErrorKind::Unavailable => return Err(FuseError::IO),
+                _ => {}
+            }
+        }
+        node.state.lock().diverge_at(size);
+        Ok(None)
+    }
+
     /// `first` may give edits to make before the layer's. Also gives its transaction, if it had one of its own.
     pub async fn send<I: IntoIterator<Item = Op>>(
         &self,
@@ -201,7 +250,7 @@ impl Tree {
         let mut txn = None;
         if self.is_transaction {
             // A job is judged by the paths that its tasks have written, so a name comes before the held path.
-            let _paths = self.paths.read().await;
+            let _paths = lock_paths(&[node], &[]).await;
             if let Some(link) = node.names().into_iter().next()
                 && let Ok(path) = link.path()
             {
@@ -303,18 +352,14 @@ impl Tree {
         let reader = {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());
-            let Some(reader) = state.reader() else {
-                (state.base, state.spill) = (None, None);
-                state.sealed.pop_front();
-                return Ok(());
-            };
-            if self.is_transaction && !state.is_diverged {
+            let reader = state.reader().filter(|_| !state.is_diverged);
+            if let Some(reader) = reader.as_ref().filter(|_| self.is_transaction) {
                 let stat = Stat { size: layer.size, edits: state.version.edits, ..state.stat.clone() };
-                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), &reader, stat)));
+                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), reader, stat)));
                 state.sealed.pop_front();
                 return Ok(());
             }
-            Some(reader).filter(|_| !state.is_diverged)
+            reader
         };
         if let Some(reader) = reader
             && let Ok(base) = self.pin(&reader).await
@@ -327,13 +372,22 @@ impl Tree {
                 return Ok(());
             }
         }
-        if self.keep_for_readers(node, layer).await.is_err() {
-            // It has committed, so only they must fail.
+        self.retire_first_layer(node, layer).await;
+        Ok(())
+    }
+
+    /// For one that is not to be sent again, and is in no base. Readers need its bytes, and so do stores that are yet to be merged.
+    async fn retire_first_layer(&self, node: &Node, layer: &Layer) {
+        let is_needed = {
+            let state = node.state.lock();
+            state.reader().is_some() || (state.is_diverged && state.layers().skip(1).any(|it| state.may_merge(it)))
+        };
+        if !is_needed || self.keep_for_readers(node, layer).await.is_err() {
             let state = &mut *node.state.lock();
-            (state.base, state.spill, state.is_retired) = (None, None, true);
+            (state.base, state.spill) = (None, None);
+            state.is_retired |= is_needed;
             state.sealed.pop_front();
         }
-        Ok(())
     }
 
     /// Moves the first layer to the spill.
@@ -342,8 +396,8 @@ impl Tree {
         let spill = if let Some(spill) = spill { spill } else { Arc::new(RwLock::new(Spill::new().await?)) };
         spill.write().await.add(layer).await?;
         let state = &mut *node.state.lock();
-        state.spill = Some(spill).filter(|_| !state.files.is_empty());
         state.sealed.pop_front();
+        state.spill = Some(spill).filter(|_| !state.files.is_empty() || state.is_dirty());
         Ok(())
     }
 
@@ -364,7 +418,7 @@ impl Tree {
         }
         let mut state = node.state.lock();
         if state.loss.is_none() {
-            state.loss = Some(fault);
+            (state.loss, state.is_mapped_behind) = (Some(fault), false);
             state.diverge();
             state.layers().for_each(Layer::cancel_charge);
             drop(state);

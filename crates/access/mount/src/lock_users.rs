@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use pactfs_client::LockHolder;
+use pactfs_types::ErrorKind;
 use rustc_hash::FxHashMap;
 
 use crate::fault::{FuseError, Result};
@@ -16,7 +17,7 @@ use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
 use crate::processes::{Descriptor, first_open_in, has_exited, has_one_thread, inspect, lineage};
-use crate::tree::{Tree, describe};
+use crate::tree::{Tree, describe, known_paths};
 
 /// Each may need a thread for the door.
 const COMMITS_AT_ONCE_MAX: usize = 32;
@@ -128,15 +129,18 @@ impl Tree {
     async fn commit_since(self: &Arc<Self>, node: &Arc<Node>, taking: Taking) -> Result<()> {
         let collected = self.collect_stores(node).await;
         let is_written = node.state.lock().edited_at > taking.tick;
+        if is_written {
+            node.state.lock().awaited_at = self.tick();
+        }
         let Err(fault) = collected.and(if is_written { self.flush(node, None).await } else { Ok(()) }) else {
             return Ok(());
         };
+        // Writes to a file that has been removed are as good as made just before. The next holder misses those to one that has been replaced.
+        if node.state.lock().stat.links == 0 && !is_replaced(node).await {
+            return Ok(());
+        }
         let (is_fenced, is_lockers, has_writers) = {
             let state = node.state.lock();
-            if state.stat.links == 0 {
-                // A log that has been removed or rotated must fail no unlock.
-                return Ok(());
-            }
             (state.layers().any(|it| it.fence.is_some()), state.last_writer == taking.thread, state.has_writers())
         };
         // They must not commit once another may have had the lock.
@@ -147,4 +151,16 @@ impl Tree {
         let is_anothers = fault == FuseError::STALE && !has_one_thread(taking.process);
         if !is_lockers && (is_anothers || !has_writers) { Ok(()) } else { Err(fault) }
     }
+}
+
+/// Whether another file has a name by which this removed one was known. In doubt it has.
+async fn is_replaced(node: &Node) -> bool {
+    let Some(tenant) = node.state.lock().layers().next().map(|layer| layer.author.tenant.clone()) else { return false };
+    for path in known_paths(node) {
+        match tenant.files.lstat(&path).await {
+            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+            _ => return true,
+        }
+    }
+    false
 }

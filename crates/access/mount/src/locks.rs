@@ -14,6 +14,7 @@ use pactfs_types::open_files::{Lock, LockKind};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::call::Call;
+use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fence;
 use crate::lock_table::{Owner, Taking};
@@ -124,7 +125,9 @@ impl Tree {
             self.reduce(asked, &kept).await;
             self.outwait(request, asked, obstacle?, process, waits).await?;
         };
-        asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
+        if asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction)) {
+            _ = self.door.visit(node, Errand::Purge).await;
+        }
         if !self.max_age.is_zero() {
             self.forget_listings();
         }

@@ -4,12 +4,13 @@
 //! links the file, or renames a folder above it, is told instead. Only emptying or removing the file undoes the damage.
 //!
 //! Some libraries take a refused rename as their cue to copy. So the process that was refused cannot read the file either, for as
-//! long as that is the version which the lost writes were to follow.
+//! long as that is the version which the lost writes were to follow. Another client's version may have mended the file or not. So that
+//! is refused once, unless the file has been rewritten since the rename. Any write to an empty file rewrites it.
 
 use std::sync::Arc;
 
 use pactfs_types::InodeId;
-use pactfs_types::op::Kind;
+use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,6 +31,9 @@ struct Refusal {
     fault: FuseError,
     /// The one that lacks the writes.
     version: FileVersion,
+    /// The file as it was then, if we know.
+    newest: Option<Stat>,
+    has_barred_another_version: bool,
 }
 
 struct Loss {
@@ -67,8 +71,8 @@ impl Losses {
         self.files.lock().entry(node.inode).and_modify(|losses| losses.retain(Loss::is_untold));
     }
 
-    /// For a file or folder that is to get a new name. If this fails, the losses count as told.
-    pub fn tell_of(&self, node: &Node, thread: u32) -> Result<()> {
+    /// For a file or folder that is to get a new name. Gives the losses that bar that, which now count as told.
+    pub fn tell_of(&self, node: &Node) -> Vec<(Arc<Node>, FuseError)> {
         let mut files = self.files.lock();
         let mut losses = files.remove(&node.inode).unwrap_or_default();
         if let Some(Ok(folder)) = (node.kind == Kind::Dir && !files.is_empty()).then(|| node.path()) {
@@ -78,29 +82,43 @@ impl Losses {
         }
         losses.retain(Loss::is_untold);
         self.refusals.lock().remove(&node.inode);
-        losses.iter().for_each(|loss| self.note_refusal(&loss.node, thread, loss.fault));
-        losses.first().map_or(Ok(()), |loss| Err(for_a_path(loss.fault)))
+        losses.into_iter().map(|loss| (loss.node, for_a_path(loss.fault))).collect()
     }
 
-    pub fn note_refusal(&self, lost: &Node, thread: u32, fault: FuseError) {
-        let version = lost.state.lock().version;
-        self.refusals
-            .lock()
-            .insert(lost.inode, Refusal { process: process_of(thread), fault: for_a_path(fault), version });
+    pub fn note_refusal(&self, lost: &Node, newest: Option<Stat>, thread: u32, fault: FuseError) {
+        let (process, fault, version) = (process_of(thread), for_a_path(fault), lost.state.lock().version);
+        let refusal = Refusal { process, fault, version, newest, has_barred_another_version: false };
+        self.refusals.lock().insert(lost.inode, refusal);
     }
 
     pub fn check_may_read(&self, node: &Node, process: Option<u32>) -> Result<()> {
-        let version = node.state.lock().version;
-        match self.refusals.lock().get(&node.inode) {
-            Some(refusal) if refusal.process == process && refusal.version == version => Err(refusal.fault),
-            _ => Ok(()),
-        }
+        let (version, stat) = {
+            let state = node.state.lock();
+            (state.version, state.stat.clone())
+        };
+        let mut refusals = self.refusals.lock();
+        let Some(refusal) = refusals.get_mut(&node.inode).filter(|it| it.process == process) else { return Ok(()) };
+        let is_barred = refusal.version == version
+            || (refusal
+                .newest
+                .as_ref()
+                .is_none_or(|it| stat.changed <= it.changed || (it.size > 0 && stat.continues(it)))
+                && !std::mem::replace(&mut refusal.has_barred_another_version, true));
+        if is_barred { Err(refusal.fault) } else { Ok(()) }
     }
 
     /// For one who asks whether what others have written is saved, as `sync FILE` does. They are still to be told.
     pub fn check_none_untold(&self, node: &Node) -> Result<()> {
-        let version = node.state.lock().version;
-        let is_lacking = |it: &&Loss| it.is_untold() && it.node.state.lock().version == version;
+        let (version, stat) = {
+            let state = node.state.lock();
+            (state.version, state.stat.clone())
+        };
+        let is_lacking = |it: &&Loss| {
+            it.is_untold() && {
+                let lost = it.node.state.lock();
+                lost.version == version || (lost.settled_size > 0 && stat.continues(&lost.stat))
+            }
+        };
         self.files.lock().get(&node.inode).into_iter().flatten().find(is_lacking).map_or(Ok(()), |it| Err(it.fault))
     }
 

@@ -16,6 +16,7 @@ use crate::fault::{FuseError, Result};
 use crate::listing_cache::Asked;
 use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node, join};
+use crate::paths::lock_paths;
 use crate::recall::Recalled;
 use crate::state::bare_stat;
 use crate::stats::STICKY_AND_OPEN;
@@ -220,11 +221,11 @@ impl Tree {
         if self.threads.end_path(thread).is_none() {
             self.check_trusted_name(tenant, node).await?;
         }
-        self.commit_for_new_name(node, thread).await?;
+        self.commit_for_new_name(tenant, node, thread).await?;
         let mut targets = known_paths(node);
         for _ in 0..TRIES_MAX {
             let target = if targets.is_empty() { self.find(tenant, node).await? } else { targets.remove(0) };
-            let (_paths, path) = (self.paths.read().await, link.path()?);
+            let (_paths, path) = (lock_paths(&[node, &link.folder], &[]).await, link.path()?);
             let mut checks = expect_folder(&link.folder)?;
             checks.push(Op::Expect { path: target.clone(), inode: node.inode });
             let ops = vec![Op::Link { target, path: path.clone() }, stat_op(&path)];
@@ -264,7 +265,7 @@ impl Tree {
     }
 
     /// Whoever links or renames a file into place means its bytes to be there first. The kernel holds the file's lock.
-    async fn commit_for_new_name(self: &Arc<Self>, node: &Arc<Node>, thread: u32) -> Result<()> {
+    async fn commit_for_new_name(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, thread: u32) -> Result<()> {
         node.state.lock().seal();
         for version in self.versions_of(node).iter().filter(|_| node.kind == Kind::File) {
             // Its lock is not held, so an append may be under way. Told that it is stale, the kernel tries again.
@@ -277,13 +278,22 @@ impl Tree {
             };
             if is_awaited && let Err(fault) = self.commit(version).await {
                 if version.state.lock().loss.is_some() {
-                    self.losses.note_refusal(version, thread, fault);
+                    self.bar_from_copying(tenant, version, thread, fault).await;
                 }
                 return Err(fault);
             }
         }
         // Its writer may have exited without hearing of the loss, so this caller is told instead.
-        self.losses.tell_of(node, thread)
+        let losses = self.losses.tell_of(node);
+        for (lost, fault) in &losses {
+            self.bar_from_copying(tenant, lost, thread, *fault).await;
+        }
+        losses.first().map_or(Ok(()), |(_, fault)| Err(*fault))
+    }
+
+    async fn bar_from_copying(&self, tenant: &Tenant, lost: &Node, thread: u32, fault: FuseError) {
+        let newest = self.ask(tenant, lost, |path| vec![stat_op(path)]).await.and_then(last_stat);
+        self.losses.note_refusal(lost, newest.ok(), thread, fault);
     }
 
     /// With a maximum age a lookup may have asked nobody, and the cluster will not hear of the name that it went by.
@@ -313,7 +323,7 @@ impl Tree {
             Some(Answer::Listing(page)) if !page.more => Ok(LongListing::of(page.entries)),
             _ => {
                 let files = tenant.files.consistent().await?;
-                let (_paths, path) = (self.paths.read().await, folder.path()?);
+                let (_paths, path) = (lock_paths(&[folder], &[]).await, folder.path()?);
                 files.run(expect_folder(folder)?).await.map_err(FuseError::of_known_file)?;
                 let mut listing = LongListing::default();
                 let listed = files.list_in_pages(&path, "", detail, |page| listing.push(page)).await;
@@ -325,7 +335,7 @@ impl Tree {
     pub async fn remove(self: &Arc<Self>, tenant: &Tenant, link: &Link, what: Removal) -> Result<()> {
         self.commit_checkpoint(link).await?;
         let remove = async |first: Step| {
-            let (_paths, path) = (self.paths.read().await, link.path()?);
+            let (_paths, path) = (self.lock_name(link).await, link.path()?);
             let ops = first.into_iter().chain([Op::Remove { path, what }]).collect();
             let ran = run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await;
             self.note_name(link, ran.is_ok());
@@ -344,13 +354,12 @@ impl Tree {
     ) -> Result<()> {
         let moved = self.nodes.lock().at(old);
         if let Some(moved) = &moved {
-            self.commit_for_new_name(moved, thread).await?;
+            self.commit_for_new_name(tenant, moved, thread).await?;
         }
         let rename = async |first: Step| {
-            let _paths = match moved.as_ref().is_some_and(|moved| moved.kind == Kind::Dir) {
-                true => (None, Some(self.paths.write().await)),
-                false => (Some(self.paths.read().await), None),
-            };
+            let named = [moved.clone(), self.nodes.lock().at(new)];
+            let folders = Vec::from_iter(named.iter().flatten().map(|it| &**it).filter(|it| it.kind == Kind::Dir));
+            let _paths = lock_paths(&[&old.folder, &new.folder], &folders).await;
             let checks = [expect_folder(&old.folder)?, expect_folder(&new.folder)?].concat();
             let ops = first.into_iter().chain([Op::Rename { from: old.path()?, to: new.path()?, replace }]).collect();
             let ran = run_checked(&tenant.files, checks, ops).await;

@@ -17,7 +17,7 @@ use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Locks;
@@ -47,6 +47,8 @@ pub struct Node {
     pub unlinking: watch::Sender<()>,
     /// Ends a commit that is under way, when its writes are given up.
     pub given_up: Notify,
+    /// See [`paths`](crate::paths).
+    pub moving: Arc<RwLock<()>>,
     /// The one seen last comes first.
     names: Mutex<Vec<Link>>,
 }
@@ -244,6 +246,7 @@ impl Nodes {
             reloading,
             unlinking,
             given_up: Notify::new(),
+            moving: Arc::default(),
             names,
         });
         others.push(node.clone());

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use fuser::LockOwner;
 use pactfs_client::LockHolder;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
@@ -42,6 +43,8 @@ pub struct Conversion {
     pub taken_at: u64,
     pub before: Arc<Base>,
     pub after: Arc<Base>,
+    /// What the kernel has asked for since.
+    pub reread: Arc<Mutex<RangeSet<u64>>>,
 }
 
 impl Deref for OpenFile {

@@ -40,6 +40,10 @@ impl Tree {
         if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
             return Err(FuseError::STALE);
         }
+        if retry.is_none() && opening.access.write && self.is_left_to_revoked_users(tenant, node).await {
+            node.state.lock().is_retired = true;
+            return Err(FuseError::STALE);
+        }
         if opening.access.read {
             if !opening.access.write {
                 self.losses.check_may_read(node, opening.process)?;
@@ -73,6 +77,21 @@ impl Tree {
             return self.abandon(&file, fault).await;
         }
         Ok(file)
+    }
+
+    /// Every store to a node is refused while a revoked user could have made it. So newcomers are better off with another.
+    async fn is_left_to_revoked_users(&self, newcomer: &Tenant, node: &Node) -> bool {
+        let mut writers = node.state.lock().files.clone();
+        writers.retain(|it| it.access.write);
+        if !writers.iter().any(Opener::may_store) || writers.iter().any(|it| it.grip.tenant.number == newcomer.number) {
+            return false;
+        }
+        for writer in writers {
+            if self.tenants.check_not_revoked(&writer.grip.tenant).await.is_ok() {
+                return false;
+            }
+        }
+        true
     }
 
     /// What this mount has appended through an older node is in no newer one until it has committed. Returns whether any has.
@@ -378,7 +397,8 @@ impl Tree {
     pub fn tidy(&self, node: &Node) {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
-        if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
+        let may_merge = state.is_dirty() && state.layers().any(|layer| state.may_merge(layer));
+        if state.reader().is_none() && !may_merge && (state.files.is_empty() || !state.is_private) {
             (state.base, state.spill) = (None, None);
         }
         if state.files.is_empty() && !state.is_dirty() {

@@ -10,8 +10,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
+use pactfs_types::op::Stat;
 
-use crate::door::Errand;
+use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::following::new_bytes;
 use crate::lock_table::Owner;
@@ -152,6 +153,7 @@ impl Tree {
             let (asked_at, steps) = (self.tick(), files.iter().map(|it| vec![stat_op(&it.grip.path)]).collect());
             for (file, answers) in files.iter().zip(tenant.files.run_steps(steps).await?) {
                 let Ok(Ok(stat)) = answers.map(last_stat) else { continue };
+                self.break_off_if_displaced(&file.node, &stat).await;
                 if let Some(following) = self.learn_and_follow(&file.node, &stat, asked_at) {
                     _ = following.await;
                 }
@@ -168,6 +170,26 @@ impl Tree {
             }
         }
         Ok(())
+    }
+
+    /// A node with uncommitted appends cannot follow others'. Its readers would be told so at the commit, and are told now instead.
+    async fn break_off_if_displaced(self: &Arc<Self>, node: &Arc<Node>, newest: &Stat) {
+        if !node.state.lock().is_displaced_by(newest) {
+            return;
+        }
+        // They may have come first after all, by a commit that is under way.
+        _ = tokio::time::timeout(DOOR_TIME_MAX, node.shared.turn.lock()).await;
+        let has_misled_readers = {
+            let state = &mut *node.state.lock();
+            if state.is_displaced_by(newest) {
+                state.diverge_at(state.settled_size);
+                state.is_broken_off = true;
+            }
+            state.has_misled_readers()
+        };
+        if has_misled_readers {
+            self.purge(node).await;
+        }
     }
 
     /// A new reader must find no page of a version that is being left, and is covered by its process's `fcntl` locks.

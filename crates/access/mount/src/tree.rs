@@ -13,7 +13,7 @@ use pactfs_types::op::{Answer, Kind, Op, Step};
 use pactfs_types::{ErrorKind, FsPath, InodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::Notify;
 
 use crate::Scope;
 use crate::door::Door;
@@ -27,6 +27,7 @@ use crate::losses::Losses;
 use crate::nodes::{Link, Node, Nodes};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
+use crate::paths::{PathLocks, lock_paths};
 use crate::read_ahead::ReadAheadBudget;
 use crate::site_links::SiteLinks;
 use crate::snapshots::{READ_ONLY, Snapshots, is_past};
@@ -43,8 +44,6 @@ pub struct Tree {
     pub max_age: Duration,
     pub recall: Mutex<ListingCache>,
     pub nodes: Mutex<Nodes>,
-    /// Held for reading while a path from `nodes` is in use, and for writing while we move a folder.
-    pub paths: RwLock<()>,
     pub open_files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     pub closed: Notify,
     /// The nodes that are open or have layers. Each is kept in `nodes` meanwhile.
@@ -88,7 +87,6 @@ impl Tree {
             max_age,
             recall: Mutex::default(),
             nodes: Mutex::new(Nodes::new(root)),
-            paths: RwLock::default(),
             open_files: Mutex::default(),
             closed: Notify::new(),
             active: Mutex::default(),
@@ -172,6 +170,12 @@ impl Tree {
         self.first_failure.lock().take()
     }
 
+    /// Keeps this mount from moving a folder to or from the name, or above it.
+    pub async fn lock_name(&self, link: &Link) -> PathLocks {
+        let named = self.nodes.lock().at(link);
+        lock_paths(&[&link.folder, named.as_ref().unwrap_or(&link.folder)], &[]).await
+    }
+
     /// Runs the operations that `ops` makes of a name's path, which it also gives.
     pub async fn run_at(
         &self,
@@ -179,7 +183,7 @@ impl Tree {
         link: &Link,
         ops: impl FnOnce(&FsPath) -> Step,
     ) -> Result<(FsPath, Answered)> {
-        let _paths = self.paths.read().await;
+        let _paths = self.lock_name(link).await;
         let path = link.path()?;
         let answered = run_checked(files, expect_folder(&link.folder)?, ops(&path)).await?;
         Ok((path, answered))
@@ -212,7 +216,7 @@ impl Tree {
         node: &Node,
         ops: impl Fn(&FsPath) -> Step,
     ) -> Result<(FsPath, Answered)> {
-        let _paths = self.paths.read().await;
+        let _paths = lock_paths(&[node], &[]).await;
         for path in known_paths(node) {
             match run_by_path(files, node, path, &ops).await {
                 Err(FuseError::STALE) => {}

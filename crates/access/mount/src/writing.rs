@@ -55,6 +55,9 @@ pub enum Edit {
 struct Author<'a> {
     file: &'a Opener,
     fence: Option<&'a LockHolder>,
+    /// Whether it is a write-back, which may have anybody's stores.
+    stores: bool,
+    may_merge: bool,
 }
 
 impl Tree {
@@ -232,9 +235,12 @@ impl Tree {
     }
 
     fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit, fence: Option<LockHolder>) -> Result<()> {
+        let stores = matches!(edit, Edit::WriteBack { .. });
+        let may_merge =
+            stores && !self.is_transaction && fence.is_none() && file.node.shared.locks.table.lock().is_empty();
         let mut guard = file.node.state.lock();
         let state = &mut *guard;
-        state.is_told |= state.loss.is_some() && !matches!(edit, Edit::WriteBack { .. });
+        state.is_told |= state.loss.is_some() && !stores;
         state.check_no_loss()?;
         self.check_not_ended()?;
         if self.is_ending.load(Ordering::SeqCst) && edit.appends_to(state) && !state.may_be_within_append() {
@@ -246,7 +252,7 @@ impl Tree {
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
-        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log) };
+        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log), stores, may_merge };
         match edit {
             Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {
                 return Err(FuseError(Errno::EFBIG));
@@ -294,8 +300,14 @@ impl Tree {
             state.seal();
         }
         let (size, time_ns) = (state.stat.size, now_ns());
-        let layer =
-            state.open.get_or_insert_with(|| Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers));
+        let may_be_anothers = by.stores && state.files.iter().any(|it| it.may_store() && it.handle != by.file.handle);
+        let layer = state.open.get_or_insert_with(|| {
+            let mut layer = Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers);
+            (layer.only_stores, layer.sole_editor) = (true, Some(by.file.handle));
+            layer
+        });
+        layer.only_stores &= by.may_merge;
+        layer.sole_editor.take_if(|editor| *editor != by.file.handle || may_be_anothers);
         if layer.fence.is_none() {
             layer.fence = by.fence.cloned();
         }

@@ -83,7 +83,8 @@ pub struct Stat {
     pub changed_before_job: Position,
     /// No change after this batch has done anything but append. In format 1 it is `changed`.
     pub rewritten: Position,
-    /// How many edits the transaction that asks has made to the file, other than after [`crate::op::Op::ExpectOpen`].
+    /// How many edits the transaction that asks has made to the file. Those after [`crate::op::Op::ExpectOpen`], which are its
+    /// mount's, count only for [all fields](crate::op::Fields::All). The mount asks for fewer, and so tells commands' edits from its own.
     pub edits: u32,
     #[serde(with = "crate::format::Since::<4>")]
     pub coding: Coding,

@@ -69,7 +69,7 @@ impl Transaction {
             changed_by,
             changed_before_job,
             rewritten: activity.rewritten.unwrap_or(changed),
-            edits: self.commands_edits(id),
+            edits: if fields == Fields::All { self.all_edits(id) } else { self.commands_edits(id) },
             coding,
         })
     }

@@ -107,6 +107,10 @@ impl Transaction {
         }
     }
 
+    pub(super) fn all_edits(&self, file: InodeId) -> u32 {
+        self.writes.contents.get(&file).map_or(0, |content| content.edit_count() as u32)
+    }
+
     pub(super) fn commands_edits(&self, file: InodeId) -> u32 {
         self.writes.contents.get(&file).map_or(0, |content| content.by_commands.len() as u32)
     }

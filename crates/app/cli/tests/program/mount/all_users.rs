@@ -110,6 +110,25 @@ fn a_revoked_user_gains_nothing_by_anothers_descriptor() {
 }
 
 #[test]
+fn a_revoked_users_descriptor_fails_no_store_of_a_later_opener() {
+    check(
+        r#"
+        as daemon 'printf 0 > f; chmod 660 f'
+        python "if True:
+            import mmap, subprocess
+            def opened(name):
+                os.seteuid(pwd.getpwnam(name).pw_uid); file = os.open('mount/f', os.O_RDWR); os.seteuid(0); return file
+            revoked = opened('daemon')
+            subprocess.run(['$(command -v pactfs)', 'user', 'revoke', 'daemon'], check=True)
+            pages = mmap.mmap(opened('bin'), 1)
+            pages[:] = b'1'
+            pages.flush()
+        "
+        test $(pactfs cat /f) = 1"#,
+    );
+}
+
+#[test]
 fn a_revoked_users_append_costs_no_other_appender_anything() {
     check(
         r#"

@@ -155,3 +155,15 @@ fn a_rename_tears_no_append() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "True\n");
 }
+
+#[test]
+fn an_append_after_anothers_overwrite_fails_readers_only_once_it_lands_elsewhere() {
+    let program = r#"
+        reader, log = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        for change in "--offset 0", "--offset 1", "--append":
+            sh(f"printf X | pactfs write {change} /f")
+            os.write(log, b"1"), os.fsync(log)
+            print(attempt(os.pread, reader, 9, 0), open("there/f").read())"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'01' X1\nb'011' XX1\nESTALE XX1X1\n");
+}

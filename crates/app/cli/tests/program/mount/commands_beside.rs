@@ -126,3 +126,17 @@ fn a_second_mount_of_the_transaction_is_the_first_in_another_place() {
     let Some(said) = said_by(&[("/f", b"-old-")], program, "pactfs cat /f") else { return };
     assert_eq!(said, "first\nLATER");
 }
+
+#[test]
+fn each_write_through_the_mount_gives_a_new_version() {
+    let program = r#"
+        import json
+        version = lambda: json.loads(command("stat --json /f"))["version"]
+        versions = {version(), version()}
+        with open("f", "r+b", 0) as file:
+            for _ in range(2):
+                os.pwrite(file.fileno(), b"1", 0), versions.add(version())
+        print(len(versions), open("f").read())"#;
+    let Some(said) = said_by(&[("/f", b"0")], program, "pactfs cat /f") else { return };
+    assert_eq!(said, "3 1\n1");
+}

@@ -22,7 +22,7 @@ fn one_of_a_changed_file_gets_sigbus_though_it_follows_a_read_but_not_if_it_is_r
             mmap.mmap(file, os.fstat(file).st_size)[0] = 1
         def after_giving_way(use):
             file = os.open("here/f", os.O_RDWR)
-            open("there/f", "r+b", 0).write(b"2")
+            open("there/f", "r+b", 0).write(use.__name__[:1].encode())
             use(file)
         print(*[ended(after_giving_way, use) for use in (look, read_and_store)])"#;
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
@@ -82,4 +82,82 @@ fn a_process_that_maps_under_locks_reads_by_a_new_descriptor_without_the_lease()
         print(attempt(os.read, second, 1))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "b'0'\n");
+}
+
+/// None of these programs can be told of anything: they close the file first, and then unmap it or just exit.
+#[test]
+fn stores_that_nobody_waits_for_are_merged_with_anothers_writes() {
+    let program = r#"
+        import ctypes as c
+        libc = c.CDLL(None)
+        libc.mmap.restype = c.c_void_p
+        def store(case):
+            path = f"here/{case}"
+            if case == "locked":
+                fcntl.flock(other := os.open(f"there/{case}", os.O_RDWR), fcntl.LOCK_EX)
+                os.write(other, b"2")
+                file = os.open(path, os.O_RDWR)
+                os.close(other)
+            else:
+                file = os.open(path, os.O_RDWR | (os.O_APPEND if case == "appends" else 0))
+                with open(f"there/{case}", "r+b") as other:
+                    other.write(b"2..2" if case == "same" else b"2")
+            case in ("reads", "exits", "same") and os.read(file, 1)
+            at = c.c_void_p(libc.mmap(None, c.c_size_t(4), 1 if case == "protects" else 3, 1, file, c.c_long(0)))
+            os.close(file)
+            assert c.string_at(at, 4) == b"...." and libc.mprotect(at, c.c_size_t(4), 3) == 0
+            c.memmove(at.value + 3, b"1", 1)
+            case == "exits" or libc.munmap(at, c.c_size_t(4))
+        for case in "reads", "exits", "protects", "locked", "appends", "same":
+            sh(f"printf .... | pactfs put - /{case}")
+            print(ended(store, case), open(f"here/{case}").read(), sh(f"pactfs cat /{case}"), flush=True)"#;
+    let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
+    assert_eq!(said, "0 2..1 2..1\n".repeat(5) + "0 2..2 2..2\n");
+}
+
+/// Each `close` commits. Only a page that both have changed may lack a store, so only that is reported.
+#[test]
+fn a_mapping_goes_on_being_merged_and_its_close_fails_once_a_page_is_in_doubt() {
+    let program = r#"
+        open("here/f", "wb").write(b"." * 8192)
+        file = os.open("here/f", os.O_RDWR | os.O_APPEND)
+        pages = mmap.mmap(file, 0)
+        sh("printf 2 | pactfs write --offset 4096 /f")
+        for place, byte in (0, b"a"), (0, b"b"), (4097, b"c"), (1, b"d"):
+            pages[place : place + 1] = byte
+            print(attempt(os.close, os.dup(file)), sh("pactfs cat /f").replace(".", ""))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None a2\nNone b2\nESTALE b2c\nESTALE bd2c\n");
+}
+
+#[test]
+fn pages_that_nobody_has_changed_can_be_used_and_their_mapping_keeps_the_lease() {
+    let program = r#"
+        def use(change):
+            file = os.open("there/f", os.O_RDWR)
+            sh(change)
+            os.read(file, 1)
+            pages = mmap.mmap(file, 0)
+            print(pages[:1], attempt(open, "here/f", "r+"), end=" ", flush=True)
+            pages[:1] = b"1"
+        for change in "printf 2 | pactfs write --append /f", "printf 2 | pactfs write --offset 4096 /f":
+            sh("printf %5000s | tr ' ' . > there/f")
+            print(ended(use, change), open("there/f").read().replace(".", ""), flush=True)"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], &format!("{HELPERS}{program}")) else { return };
+    assert_eq!(said, "b'.' EBUSY 0 12\n".repeat(2));
+}
+
+#[test]
+fn a_merge_costs_a_newer_writer_of_its_mount_nothing() {
+    let program = r#"
+        sh("printf .... > here/f")
+        older = os.open("here/f", os.O_RDWR | os.O_APPEND)
+        pages = mmap.mmap(older, 0)
+        sh("printf 1 | pactfs write --offset 0 /f")
+        os.pwrite(newer := os.open("here/f", os.O_WRONLY), b"2", 1)
+        pages[2:3] = b"3"
+        attempt(os.close, os.dup(older))
+        print(attempt(os.close, newer), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "120s"], program) else { return };
+    assert_eq!(said, "None 123.\n");
 }

@@ -204,3 +204,40 @@ fn a_file_that_has_lost_writes_can_be_read_and_synced_once_another_client_has_re
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "EDQUOT\ngood None\n");
 }
+
+#[test]
+fn nor_is_it_put_in_place_by_a_copy_after_another_client_has_written_to_it() {
+    let program = r#"
+        import shutil
+        sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
+        for lost, moved, target, write in ("a", "a", "f", ">>"), ("b", "b", "f", "1<>"), ("d/c", "d", "e", ">>"):
+            sh(f"printf start > here/{lost}")
+            os.pwrite(file := os.open(f"here/{lost}", os.O_WRONLY), bytes(2 << 20), 5)
+            assert attempt(os.close, file) == "EDQUOT"
+            sh(f"printf end {write} there/{lost}")
+            try:
+                shutil.move(f"here/{moved}", f"here/{target}")
+            except OSError:
+                print(open("here/f").read(), open(f"here/{lost}").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0 startend\n0 endrt\n0 startend\n");
+}
+
+#[test]
+fn writes_whose_close_has_failed_are_given_up_beside_any_idle_writer() {
+    let program = r#"
+        import concurrent.futures
+        cases = [(os.O_APPEND, os.O_RDWR), (0, os.O_WRONLY | os.O_APPEND), (os.O_TRUNC, os.O_RDWR | os.O_APPEND), (0, os.O_RDWR)]
+        sh("for name in 0 1 2 3; do printf 0 > here/$name; done")
+        idle = [os.open(f"here/{name}", flags) for name, (_, flags) in enumerate(cases)]
+        def write(name):
+            os.write(file := os.open(f"here/{name}", os.O_WRONLY | cases[name][0]), b"XX")
+            return attempt(os.close, file)
+        sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
+        print(*concurrent.futures.ThreadPoolExecutor(4).map(write, range(4)))
+        sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; echo | pactfs put - /back")
+        for name, file in enumerate(idle):
+            print(attempt(os.write, file, b"1"), attempt(os.close, file), open(f"there/{name}").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
+    assert_eq!(said, "EIO EIO EIO EIO\nESTALE None 0\n1 None 01\n1 None 01\nESTALE None 0\n");
+}

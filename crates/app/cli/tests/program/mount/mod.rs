@@ -21,6 +21,7 @@ mod open_files;
 mod posix;
 mod races;
 mod shared_transaction;
+mod slow_moves;
 mod slurm;
 mod snapshots;
 mod tools;

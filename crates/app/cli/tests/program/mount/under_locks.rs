@@ -402,3 +402,48 @@ fn a_wal_database_confirms_no_row_whose_last_frame_is_refused_after_the_kernel_h
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "refused 0\n".repeat(2));
 }
+
+#[test]
+fn a_converted_lock_may_overwrite_what_has_been_read_again() {
+    let program = r#"
+        for reads in False, True:
+            fcntl.flock(spool := open("here/f", "a+b", 0), fcntl.LOCK_SH)
+            sh("printf 2 >> there/f")
+            fcntl.flock(spool, fcntl.LOCK_EX)
+            print(reads and os.pread(spool.fileno(), 9, 0), attempt(spool.truncate, 0))
+            spool.close()
+        sh("printf ...0 > here/f")
+        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
+        sh("printf 5 | pactfs write --offset 3 /f")
+        fcntl.lockf(file, fcntl.LOCK_EX, 1)
+        print(os.pread(file, 1, 3), attempt(os.pwrite, file, b"6", 3))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "False ESTALE\nb'022' 0\nb'5' 1\n");
+}
+
+#[test]
+fn an_unlock_fails_if_a_file_that_was_written_under_it_has_been_replaced() {
+    let program = r#"
+        for flags in os.O_APPEND, 0:
+            fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
+            ledger = os.open("here/f", os.O_WRONLY | flags)
+            sh("printf 5 > there/new; mv there/new there/f")
+            print(attempt(lambda: (os.write(ledger, b"1"), fcntl.flock(lock, fcntl.LOCK_UN))))
+            attempt(os.close, ledger), lock.close()"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "ESTALE\nESTALE\n");
+}
+
+/// On a slow machine the remark may commit first, and the other's append is then read.
+#[test]
+fn a_lock_files_holder_does_not_miss_appends_beside_an_uncommitted_one() {
+    let program = r##"
+        ledger = open("here/f", "a+b", 0)
+        ledger.write(b"#")
+        with open("there/f", "ab") as other:
+            other.write(b"1")
+        fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
+        print(attempt(os.pread, ledger.fileno(), 9, 0) in ("ESTALE", b"0#1"), ledger.close(), *sorted(open("there/f").read()))"##;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True None # 0 1\n");
+}
