@@ -718,6 +718,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
 | [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
+| [shedding-overrates-rows-with-similar-names](shedding-overrates-rows-with-similar-names.md) | A snapshot was shed for rows that compress to little |
 | [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_store::Store;
+use pactfs_store::{Store, bytes_freed_by};
 use pactfs_types::{BlockId, Position};
 
 use crate::rows::snapshot::Snapshot;
@@ -56,15 +56,18 @@ impl Sheddable {
         let (mut rows, mut blocks) = (Shares::among(&snapshots), Vec::new());
         let (mut versions, mut partly_freed) = (store.superseded(None, end, PAGE), BTreeMap::new());
         while let Some(last) = versions.last().filter(|_| !snapshots.is_empty()) {
+            // Rows are compressed together, so those that the same snapshots show are measured together.
+            let mut shown_by: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for version in &versions {
                 let life = version.from..version.until;
-                if snapshots.range(life.clone()).next().is_none()
-                    || pins.range(life.clone()).next().is_some()
+                let mut showing = snapshots.range(life.clone());
+                let Some(&oldest) = showing.next() else { continue };
+                if pins.range(life.clone()).next().is_some()
                     || narrow.iter().any(|pin| life.contains(&pin.position()) && pin.needs_row(&version.key))
                 {
                     continue;
                 }
-                rows.add(life.clone(), version.stored_bytes() as u64);
+                shown_by.entry((oldest, *showing.next_back().unwrap_or(&oldest))).or_default().push(version);
                 let Some(id) = ReadView::block_of(version) else { continue };
                 let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
                 let (references, lives) = partly_freed.remove(&id).unwrap_or((0, life.clone()));
@@ -74,6 +77,9 @@ impl Sheddable {
                 } else {
                     blocks.push((id, lives));
                 }
+            }
+            for ((oldest, newest), versions) in shown_by {
+                rows.add(oldest..newest.next(), bytes_freed_by(&versions) as u64);
             }
             versions = store.superseded(Some((last.until, &last.key)), end, PAGE);
         }

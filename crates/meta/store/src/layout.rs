@@ -14,10 +14,10 @@ use std::io;
 
 use pactfs_types::Position;
 
-use crate::engine::{EngineWrite, damage};
+use crate::engine::{EngineWrite, bundled_bytes, damage};
 use crate::header::{FORMAT, HEADER_KEY, Origin};
 use crate::span::{KeyRange, successor};
-use crate::version::{Key, RowVersion, Value, VersionEnd};
+use crate::version::{Key, RowVersion, Superseded, Value, VersionEnd};
 
 const CURRENT: u8 = 1;
 const HISTORY: u8 = 2;
@@ -48,6 +48,18 @@ fn edit(key: &[u8], version: &RowVersion, value: Option<Value>, edits: &mut Vec<
     } else {
         edits.push(EngineWrite { key: current_key(key), value });
     }
+}
+
+/// Bytes that forgetting these versions is sure to free. They must be in the order of [`Store::superseded`](crate::Store::superseded).
+///
+/// That is the order of the index, so their entries there can be compressed as the engine does it. Those in the history table
+/// have other neighbours, and are not counted.
+pub fn bytes_freed_by(versions: &[&Superseded]) -> usize {
+    let entry = |it: &&Superseded| {
+        let version = RowVersion { from: it.from, end: VersionEnd::Until(it.until), value: it.value.clone() };
+        EngineWrite { key: index_key(it.until, &it.key), value: Some(Value::encoding(&version)) }
+    };
+    bundled_bytes(&Vec::from_iter(versions.iter().map(entry)))
 }
 
 /// Joins the edits for successive ranges of rows, each part of which is in order. Only the index needs sorting again.

@@ -39,5 +39,6 @@ mod view;
 
 pub use checkpoint::{CheckedPacks, Checkpoint, Digest, Import, PackImport, PackPage, Page, PageCursor};
 pub use header::{FORMAT, Origin};
+pub use layout::bytes_freed_by;
 pub use store::{Relic, Store};
 pub use version::{KEY_BYTES_MAX, Row, Superseded};

@@ -23,19 +23,6 @@ pub struct Superseded {
     pub value: Value,
 }
 
-impl Superseded {
-    /// About the bytes of its entries in the engine, which compresses them. Its key is also in an index.
-    pub fn stored_bytes(&self) -> usize {
-        const POSITIONS_BYTES: usize = 4 * size_of::<Position>();
-        const WORTH_COMPRESSING_BYTES: usize = 256;
-        let value_bytes = match self.value.len() {
-            short @ ..WORTH_COMPRESSING_BYTES => short,
-            _ => lz4_flex::block::compress(&self.value).len(),
-        };
-        2 * self.key.len() + POSITIONS_BYTES + value_bytes
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RowVersion {
     pub from: Position,

@@ -124,9 +124,13 @@ fn full_datanodes_cost_the_oldest_but_never_the_newest_nor_one_that_somebody_mad
 /// Makes the snapshots `first` and `second`, of which only the first keeps so many MiB of rows.
 async fn keep_rows(cluster: &Cluster, mib: usize) {
     add_junk(cluster, mib).await;
-    make_once(cluster, "first");
     let last = (1 << 20) / USER_NOTE_BYTES_MAX - 1;
-    (0..mib).for_each(|nth| _ = cluster.sh(&format!("pactfs rm /junk/{nth}/{{0..{last}}}")));
+    remove_between_snapshots(cluster, (0..mib).map(|nth| format!("pactfs rm /junk/{nth}/{{0..{last}}}")));
+}
+
+fn remove_between_snapshots(cluster: &Cluster, removals: impl IntoIterator<Item = String>) {
+    make_once(cluster, "first");
+    removals.into_iter().for_each(|removal| _ = cluster.sh(&removal));
     make_once(cluster, "second");
     cluster.sh("pactfs mkdir /made-after-the-second");
     eventually("all is flushed", || {
@@ -145,10 +149,14 @@ async fn so_do_full_namenodes() {
     eventually("writes go on", || cluster.sh("pactfs mkdir /after 2> /dev/null || echo refused").is_empty());
 }
 
-/// The namenodes stay full for three times the coordinator's pause between looks.
 async fn check_namenodes_spare_first(kept_mib: usize, free_mib: u32) {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
     keep_rows(cluster, kept_mib).await;
+    check_first_outlasts_full_namenodes(cluster, free_mib);
+}
+
+/// The namenodes stay full for three times the coordinator's pause between looks.
+fn check_first_outlasts_full_namenodes(cluster: &Cluster, free_mib: u32) {
     leave_free(cluster, "nn?", free_mib);
     await_refusal(cluster);
     // It also takes the room that trimming the log makes.
@@ -168,6 +176,14 @@ async fn full_namenodes_shed_none_that_keeps_few_rows() {
 #[tokio::test]
 async fn full_namenodes_shed_none_that_keeps_less_than_they_lack() {
     check_namenodes_spare_first(6, 18).await;
+}
+
+#[test]
+fn full_namenodes_shed_none_whose_rows_compress_to_less_than_they_lack() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
+    cluster.sh("mkdir shards; cd shards; seq -f %0250g 25000 | xargs touch; cd ..; pactfs put -r shards /shards");
+    remove_between_snapshots(cluster, ["seq -f /shards/%0250g 25000 | xargs pactfs rm".to_owned()]);
+    check_first_outlasts_full_namenodes(cluster, 20);
 }
 
 #[tokio::test]

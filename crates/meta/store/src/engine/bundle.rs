@@ -109,6 +109,11 @@ impl<'a> EntryBundle<'a> {
     }
 }
 
+/// What these entries, whose keys ascend, take as bundles.
+pub(crate) fn bundled_bytes(entries: &[EngineWrite]) -> usize {
+    BundleEditor::default().edit(&[], entries).len()
+}
+
 /// Applies edits to bundles. It keeps its buffers from one use to the next.
 #[derive(Default)]
 pub(super) struct BundleEditor {

@@ -19,6 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use btree::BtreeEngine;
+pub(crate) use bundle::bundled_bytes;
 use bytes::Bytes;
 pub use image::ImageEngine;
 use pactfs_types::batch::{RowKey, RowValue};
