@@ -67,16 +67,19 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
-| [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | In `simplecache`'s transaction, writing by `fsspec.open_files` raises `Invalid` (open) |
-| [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saves half a file if its writer's exception is caught within it (open) |
+| [cache-takes-an-error-for-a-missing-file](cache-takes-an-error-for-a-missing-file.md) | A cache's `exists` took an error for a missing file |
+| [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
+| [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saved half a file |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
-| [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | The path that `open_local` gives for a file written in `simplecache`'s transaction is gone after the commit (open) |
+| [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | A cached file's local name was gone after its upload |
 | [caches-info-drops-an-exclusive-create](caches-info-drops-an-exclusive-create.md) | `info` in `simplecache`'s transaction dropped an exclusive create |
-| [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | In `simplecache`'s transaction, `read_text`, `read_bytes`, `get` and `size` miss its own writes, so updates can be lost (open) |
-| [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returns though the first failed (open) |
+| [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | Some reads in `simplecache`'s transaction missed its own writes |
+| [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returned though the first had failed |
+| [caches-transaction-keeps-the-earlier-writer](caches-transaction-keeps-the-earlier-writer.md) | In `simplecache`'s transaction the writer that closed last could lose |
 | [caches-transaction-loses-its-own-updates](caches-transaction-loses-its-own-updates.md) | `simplecache`'s transaction lost its own updates |
+| [caches-transaction-overwrites-with-mode-create](caches-transaction-overwrites-with-mode-create.md) | `simplecache`'s transaction replaced a file in mode `create` |
 | [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
 | [cancelling-array-on-full-disks-stops-scripts](cancelling-array-on-full-disks-stops-scripts.md) | Cancelling an array on full disks stopped all scripts |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |

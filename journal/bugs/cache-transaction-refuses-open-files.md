@@ -1,11 +1,11 @@
-# In `simplecache`'s transaction, writing by `fsspec.open_files` raises `Invalid` (open)
+# `simplecache`'s transaction refused `open_files` and a file's `commit`
 
-**Showed.** In `simplecache`'s transaction, writing by `fsspec.open_files` raises `Invalid`.
+**Showed.** Both raised `Invalid`. They had worked in 0.5.0.
 
-**Cause.** `commit_many` uploads at once, which the transaction could not undo.
+**Cause.** Both upload at once, which the transaction could not undo.
 
-**Fix.** None has been tried.
+**Fix.** Both close their files, which then belong to the transaction. See [the design, and its cost](../python-caches.md).
 
-**Test.** `test_open_files_commit_with_a_caches_transaction`, which is expected to fail.
+**Test.** `test_open_files_and_commit_belong_to_a_caches_transaction`.
 
 **Found by.** An independent test of the clients.

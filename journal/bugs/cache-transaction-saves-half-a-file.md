@@ -1,11 +1,11 @@
-# `simplecache`'s transaction saves half a file if its writer's exception is caught within it (open)
+# `simplecache`'s transaction saved half a file
 
-**Showed.** `simplecache`'s transaction saves half a file if its writer's exception is caught within it.
+**Showed.** A writer's exception was caught within the transaction, and its half was committed.
 
-**Cause.** The draft is checked at its upload, when the exception has gone.
+**Cause.** The draft was checked at its upload, when the exception had gone.
 
-**Fix.** None has been tried.
+**Fix.** A cache's file is ours, and is discarded as the exception leaves its block. See [the design, and its cost](../python-caches.md).
 
-**Test.** `test_a_caches_transaction_publishes_no_failed_file`, which is expected to fail.
+**Test.** `test_a_caches_transaction_publishes_no_failed_file`.
 
 **Found by.** An independent test of the clients.

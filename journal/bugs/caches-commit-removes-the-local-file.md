@@ -1,11 +1,11 @@
-# The path that `open_local` gives for a file written in `simplecache`'s transaction is gone after the commit (open)
+# A cached file's local name was gone after its upload
 
-**Showed.** The path that `open_local` gives for a file written in `simplecache`'s transaction is gone after the commit.
+**Showed.** `open(file.name)` raised after a write, and so did the path that `open_local` had given within a transaction. Both had worked in 0.5.0.
 
-**Cause.** Readers get the draft's name, which the commit renames or removes. It worked in 0.5.0.
+**Cause.** The upload renamed or removed the draft.
 
-**Fix.** None has been tried.
+**Fix.** A draft that moves leaves a link. See [the design, and its cost](../python-caches.md).
 
-**Test.** `test_a_local_file_outlasts_a_caches_commit`, which is expected to fail.
+**Test.** `test_a_local_file_outlasts_a_caches_commit` and `test_a_files_local_name_serves_before_its_close_and_after`.
 
 **Found by.** An independent test of the clients.

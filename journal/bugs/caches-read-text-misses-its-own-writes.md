@@ -1,11 +1,11 @@
-# In `simplecache`'s transaction, `read_text`, `read_bytes`, `get` and `size` miss its own writes, so updates can be lost (open)
+# Some reads in `simplecache`'s transaction missed its own writes
 
-**Showed.** In `simplecache`'s transaction, `read_text`, `read_bytes`, `get` and `size` miss its own writes, so updates can be lost.
+**Showed.** `read_text`, `read_bytes`, `get`, `size` and `find` gave the committed state, so updates were lost.
 
 **Cause.** The cache hands these calls to the filesystem beneath it.
 
-**Fix.** None has been tried.
+**Fix.** During the transaction that is an overlay, which has its files. See [the design, and its cost](../python-caches.md).
 
-**Test.** `test_read_bytes_sees_the_writes_of_a_caches_transaction`, which is expected to fail.
+**Test.** `test_a_caches_transaction_reads_what_its_commit_will_leave`.
 
 **Found by.** An independent test of the clients.

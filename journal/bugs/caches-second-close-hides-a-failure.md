@@ -1,11 +1,11 @@
-# A second `close` of a cache's file returns though the first failed (open)
+# A second `close` of a cache's file returned though the first had failed
 
-**Showed.** The upload fails and `close` raises. Another `close` returns, with nothing saved.
+**Showed.** The upload failed and `close` raised. Another `close` returned, with nothing saved.
 
 **Cause.** fsspec marks its file closed before the upload, and makes no call on us after that.
 
-**Fix.** None has been tried since [the patches of fsspec went](../python-without-guesses.md).
+**Fix.** A cache's file is ours. See [the design, and its cost](../python-caches.md).
 
-**Test.** `test_a_caches_file_is_saved_if_a_second_close_returns`, which is expected to fail.
+**Test.** `test_every_close_raises_after_one_has_failed`.
 
 **Found by.** Running the withdrawn tests again.

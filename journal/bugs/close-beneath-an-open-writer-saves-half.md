@@ -6,6 +6,8 @@
 
 **Fix.** [A search for such writers](file-published-beneath-open-writer.md) was [withdrawn](../python-without-guesses.md).
 
+**Why no rule can decide it.** One program closes its file beneath an open `GzipFile`. Another copies a gzip file that is cut short, in the same pieces. Up to the `close` they make the same calls with the same bytes, and the second must be saved before its `close` returns. They differ only in an object that refers to the file, which takes a scan of the heap or a patch of each writer to find. The writer's own later `close` does raise.
+
 **Test.** `test_a_close_beneath_an_open_compressor_publishes_nothing`, which is expected to fail.
 
 **Found by.** Running the withdrawn tests again.

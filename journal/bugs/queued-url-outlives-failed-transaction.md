@@ -8,6 +8,8 @@
 
 **Still open** for other queues to older threads, and for pools of processes. Only refusing all their later writes would do, and `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work` shows a sound program that needs those. `txn.filesystem()` does not have the fault.
 
+**Why no rule can decide it.** Put an item on a plain `queue.Queue` within the block, or just after it has failed, and let an older thread take it later. That thread's state and calls are the same in both cases. The first write must be refused and the second saved. Only the queue's contents at the failure differ, and finding every queue takes a scan of the heap.
+
 **Cost.** Unrelated work that was queued at the failure is refused too, unless it has `join=False` or a transaction of its own. The fix uses private names of `concurrent.futures`.
 
 **Test.** `test_a_url_that_a_failed_block_left_in_a_pool_is_refused` and those after it. The one in `test_open_bugs.py` is expected to fail.

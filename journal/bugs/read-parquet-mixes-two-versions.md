@@ -6,7 +6,11 @@
 
 **Fix.** The filesystem that `read_parquet` or `read_table` makes for a URL reads one snapshot. For `filesystem=spec`, pyarrow makes a handler for each call or dataset, and that ties the two opens together: a read of pages raises `Conflict` if the file has changed since that handler read its footer.
 
-**Still open** where readers share one `PyFileSystem`, and another has read the new footer meanwhile, or where a cache gives pyarrow its local files. Nothing then tells whose open it is.
+A cache's local files are checked in the same way, by their footers' digests.
+
+**Still open** where readers share one `PyFileSystem`, and another has read the new footer meanwhile.
+
+**Why no rule can decide it.** Its handler has then given out two footers for the path. If both versions have one layout, the pages that either reader asks for are the same calls, from the same pool of threads. Refusing them all would refuse every program that reads a file again after it has changed, as `test_one_filesystem_of_pyarrows_reads_each_new_version` does.
 
 **Cost.** Two more `stat`s for each open of a Parquet file.
 

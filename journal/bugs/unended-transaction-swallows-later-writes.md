@@ -10,4 +10,8 @@
 
 **Found by.** Reading, while its family was mended.
 
-**An independent review** upheld this. But `note_unsaved` could make such a process exit 1, which is left to try.
+**An independent review** upheld this.
+
+**Why no rule can decide it.** Take `start_transaction(); try: a() except: pass; write()`. One program goes on to `end_transaction()`, and the write must wait for that. The other ends there, and the write should have committed. Nothing differs before the write returns.
+
+**Exiting 1** would tell of the loss, and `simplecache`'s transaction now does so. For ours it was [tried and undone](../python-without-guesses.md#a-file-that-is-lost-where-nothing-can-be-raised): programs leave a transaction open in order to drop it, and the reproduction of `fsspec-writes-escape-transaction` is one that must exit 0.

@@ -22,7 +22,6 @@ from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path
 
 from . import _io, _layers, _parquet, _wrappers, errors
-from ._client import Client
 from ._copying import Local, check_may_name_file, check_removable, named, places, stopping_at
 from ._files import Files
 from ._records import Stat
@@ -67,7 +66,7 @@ class Backend(AbstractFileSystem):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """`pactfs://a/b` and `pactfs:///a/b` are both `/a/b`."""
-        _layers.check_cache_may_open()
+        _wrappers.adopt_calling_caches()
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
         return "/" + re.sub(r"^(fsspec\+)?pactfs://", "", stringify_path(path)).strip("/")
@@ -380,9 +379,8 @@ class Backend(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
-        with _layers.caches_upload(lambda: self._files._in_transaction) as drafts:
-            if drafts:
-                return self._store_drafts(drafts, rpath if isinstance(rpath, list) else [rpath])
+        _wrappers.adopt_calling_caches()
+        _layers.check_is_no_caches_upload()
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
         if recursive and not isinstance(rpath, list):
             found = set(sources)
@@ -393,21 +391,6 @@ class Backend(AbstractFileSystem):
                 if (maxdepth is None or os.path.islink(path)) and os.path.isdir(path) and os.listdir(path):
                     raise errors._of("invalid", f"{path} is a link to a folder, whose files would be left out")
         super().put(sources, targets, callback=callback, **options)
-
-    def _store_drafts(self, drafts: list[Any], paths: list[str]) -> None:
-        def store(filesystem: Backend) -> None:
-            for draft, path in zip(drafts, paths, strict=True):
-                filesystem.put_file(draft.fn, path, mode="create" if "x" in draft.mode else "overwrite")
-
-        # A cache ignores `autocommit=False`, so the program's `commit` comes after that of `close`.
-        if all(getattr(draft, "is_uploaded", False) for draft in drafts):
-            return
-        for draft in drafts:
-            _layers.check_draft_is_whole(draft)
-        if len(drafts) > 1 and isinstance(files := self._files_to_change, Client):
-            files.transact(lambda txn: store(txn.filesystem()))
-        else:
-            store(self)
 
     def put_file(
         self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **_: Any
@@ -455,12 +438,7 @@ class Backend(AbstractFileSystem):
             if mode == "rb" and (footers := _parquet.footers_of_caller()) is not None:
                 return _parquet.Reader(cast(_io.Transactional, raw), footers)
             beneath = _io.buffered(raw, block_size if isinstance(block_size, int) else -1)
-            file: Any = beneath
-            if compression:
-                file = _io.Compressed(compr[compression](beneath, mode=mode[0]), beneath)
-            if "b" in mode:
-                return cast(IO[bytes], file)
-            return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
+            return on_top_of(beneath, mode, compression, options)
 
         check_may_name_file(path)
         if "r" in mode and "+" not in mode:
@@ -574,6 +552,16 @@ class Mapper(FSMap):
 
     def __reduce__(self) -> Any:
         return Mapper, (self.root, self.fs, False, False, self.missing_exceptions)
+
+
+def on_top_of(beneath: IO[bytes], mode: str, compression: str | None, options: dict[str, Any]) -> IO[Any]:
+    """The compressor and the text layer that a file of fsspec's has been asked for."""
+    file: Any = beneath
+    if compression:
+        file = _io.Compressed(compr[compression](beneath, mode=mode[0]), beneath)
+    if "b" in mode:
+        return cast(IO[bytes], file)
+    return _io.text(file, options.get("encoding"), options.get("errors"), options.get("newline"))
 
 
 def _describe(files: Files, path: str, stat: Stat) -> dict[str, Any]:

@@ -7,8 +7,11 @@ two opens together, and a read of pages fails if the file has changed since that
 from __future__ import annotations
 
 import hashlib
+import io
 import itertools
-from typing import NamedTuple, cast
+import os
+import uuid
+from typing import IO, NamedTuple, cast
 
 from . import _callers, _io, errors
 
@@ -79,3 +82,20 @@ class Reader(_io._Reader):
         digest = hashlib.sha256(super().read()).digest()
         self.seek(place)
         return digest
+
+
+class _Copy(io.FileIO):
+    """A cache's local file. It has no version, so footers are compared."""
+
+    def size(self) -> int:
+        return os.fstat(self.fileno()).st_size
+
+    def content_version(self) -> tuple[str, int]:
+        return uuid.uuid4().hex, 1
+
+
+def reader_of_copy(file: IO[bytes], path: str, footers: dict[str, Footer]) -> Reader:
+    with file:
+        copy = _Copy(os.dup(file.fileno()))
+    copy.name = path
+    return Reader(cast(_io.Transactional, copy), footers)

@@ -6,6 +6,7 @@ import sys
 
 import fsspec
 import pytest
+from conftest import expect_loss
 
 from pactfs import errors
 
@@ -172,9 +173,11 @@ def test_an_unchecked_cache_is_not_filled_in_a_transaction(spec, path, kind):
 
 def test_a_cache_does_not_store_plain_bytes_as_a_compressed_file(client, home):
     url = f"simplecache::pactfs://{home}/*.gz"
-    with pytest.raises(errors.Invalid, match="compress"), fsspec.open_files(url, "wb", compression="gzip") as files:
+    with fsspec.open_files(url, "wb", compression="gzip") as files:
         files[0].write(b"plain")
-    assert client.listdir(home) == []
+    with fsspec.url_to_fs(url)[0].open(f"{home}/1.gz", "w", compression="infer") as file:
+        file.write("plain")
+    assert [gzip.decompress(client.read(f"{home}/{name}")) for name in client.listdir(home)] == [b"plain"] * 2
 
 
 def test_a_file_that_is_replaced_as_many_are_downloaded_is_fetched_again(client, spec, path, tmp_path, monkeypatch):
@@ -203,9 +206,8 @@ def test_a_download_that_fails_leaves_no_old_bytes_under_the_new_key(client, spe
 def test_other_ways_in_which_a_cache_would_lose_a_write_are_refused(client, path, kind):
     url = f"{kind}::pactfs://{path}"
     for way in [
-        lambda: fsspec.open_files(url, "ab"),
-        lambda: fsspec.open_files([url], "r+b"),
-        lambda: fsspec.url_to_fs(url)[0].open(path, "w", compression="gzip"),
+        lambda: fsspec.open_files(url, "ab").__enter__(),
+        lambda: fsspec.open_files([url], "r+b").__enter__(),
         lambda: fsspec.open(url, "wb", compression="gzip").open(),
         lambda: fsspec.open(f"zip://a::{url}", "wb", zip={"mode": "w"}),
     ]:
@@ -224,11 +226,12 @@ def test_a_file_that_is_opened_in_an_except_block_is_uploaded_there(client, spec
     assert client.read(path) == b"new"
 
 
-def test_a_checked_cache_does_not_give_a_file_that_was_never_closed(spec, path, tmp_path):
+def test_a_checked_cache_does_not_give_a_file_that_was_never_closed(client, spec, path, tmp_path):
     cache = checked(spec, tmp_path)
     read(cache, path)
     cache.open(path, "wb").write(b"half")
     assert read(cache, path) == b"old"
+    expect_loss(client, path)
 
 
 def test_a_read_does_not_fetch_the_old_file_over_a_write(client, spec, path, tmp_path):

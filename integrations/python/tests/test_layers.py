@@ -17,6 +17,7 @@ import pyarrow.ipc
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from conftest import expect_loss
 
 from pactfs import errors
 from pactfs.fsspec import PactFileSystem
@@ -62,6 +63,7 @@ DROPS = {
 def test_a_cache_uploads_and_keeps_nothing_that_a_finalizer_closes(client, cache, path, way):
     DROPS[way](cache, path)
     assert client.read(path) == cache.cat(path) == b"old"
+    expect_loss(client, path)
 
 
 def test_a_cache_replaces_no_file_in_mode_x(client, cache, home, path):
@@ -231,7 +233,7 @@ def test_an_open_reader_does_not_keep_its_file_from_being_saved(client, home):
     assert client.listdir(home) == ["gzip", "zip"]
 
 
-@pytest.mark.parametrize("is_in_a_cycle", [False, pytest.param(True, marks=UNSEEN)])
+@pytest.mark.parametrize("is_in_a_cycle", [False, True])
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
 def test_a_cache_of_fsspecs_uploads_no_file_that_was_dropped(client, home, cache, is_in_a_cycle):
     client.put(f"{home}/f", b"old")

@@ -81,17 +81,6 @@ def test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version(c
     assert dataset.to_table().to_pydict() in tables
 
 
-@open_bug("caches-second-close-hides-a-failure")
-def test_a_caches_file_is_saved_if_a_second_close_returns(client, spec, home):
-    file = fsspec.filesystem("simplecache", fs=spec).open(f"{home}/f", "wb")
-    client.mkdir(f"{home}/f")
-    with pytest.raises(OSError):
-        file.close()
-    with contextlib.suppress(OSError):
-        file.close()
-        assert spec.isfile(f"{home}/f")
-
-
 @open_bug("close-beneath-an-open-writer-saves-half")
 def test_a_close_beneath_an_open_compressor_publishes_nothing(client, home):
     client.put(f"{home}/f", b"old")
@@ -101,42 +90,3 @@ def test_a_close_beneath_an_open_compressor_publishes_nothing(client, home):
     with contextlib.suppress(ValueError, errors.Invalid):
         writer.close()
     assert client.read(f"{home}/f") == b"old"
-
-
-@pytest.fixture
-def cache(client, home):
-    client.put(f"{home}/f", b"old")
-    return fsspec.url_to_fs(f"simplecache::pactfs://{home}/f")[0]
-
-
-@open_bug("cache-transaction-refuses-open-files")
-def test_open_files_commit_with_a_caches_transaction(client, cache, home):
-    with contextlib.suppress(errors.Invalid), cache.transaction:
-        with fsspec.open_files([f"simplecache::pactfs://{home}/f"], "wb") as files:
-            files[0].write(b"new")
-    assert client.read(f"{home}/f") == b"new"
-
-
-@open_bug("cache-transaction-saves-half-a-file")
-def test_a_caches_transaction_publishes_no_failed_file(client, cache, home):
-    with contextlib.suppress(errors.Invalid), cache.transaction:
-        with contextlib.suppress(ZeroDivisionError), cache.open(f"{home}/f", "wb"):
-            1 / 0
-    assert client.read(f"{home}/f") == b"old"
-
-
-@open_bug("caches-commit-removes-the-local-file")
-def test_a_local_file_outlasts_a_caches_commit(cache, home):
-    with cache.transaction:
-        cache.pipe(f"{home}/f", b"new")
-        with cache.open(f"{home}/f") as file:
-            local = file.name
-    assert fsspec.filesystem("file").exists(local)
-
-
-@open_bug("caches-read-text-misses-its-own-writes")
-def test_read_bytes_sees_the_writes_of_a_caches_transaction(cache, home):
-    with cache.transaction:
-        cache.pipe(f"{home}/f", b"new")
-        found = cache.read_bytes(f"{home}/f")
-    assert found == b"new"

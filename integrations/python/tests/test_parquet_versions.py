@@ -73,3 +73,15 @@ def test_a_dataset_outlasts_the_commit_of_its_own_file(path, suffix, is_rewritte
             pandas.DataFrame(OLD).to_parquet(f"pactfs://{path}{suffix}")
     with pytest.raises(errors.Conflict) if is_rewritten else contextlib.nullcontext():
         assert dataset.to_table().to_pydict() == NEW
+
+
+@pytest.mark.parametrize("options", [{"protocol": "filecache", "check_files": True}, {"protocol": "simplecache"}])
+def test_nor_are_pages_that_a_cache_gives(path, options):
+    cache = fsspec.filesystem(fs=fsspec.filesystem("pactfs"), **options)
+    dataset = pyarrow.dataset.dataset(path, filesystem=cache)
+    next(dataset.get_fragments()).ensure_complete_metadata()
+    assert dataset.to_table().to_pydict() == OLD
+    cache.pipe(path, pandas.DataFrame(NEW).to_parquet())
+    with pytest.raises(errors.Conflict, match="footer"):
+        dataset.to_table()
+    assert pyarrow.parquet.read_table(path, filesystem=cache).to_pydict() == NEW

@@ -1,0 +1,168 @@
+"""Files that are written through a cache of fsspec's. Each is a local file of its own, which ends by the rules of `_io`.
+
+Programs give a file's local name to other libraries, before its close and after. So a draft that moves leaves a link.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import io
+import itertools
+import os
+import shutil
+import uuid
+from collections.abc import Callable
+from typing import IO, TYPE_CHECKING, Any, NamedTuple, cast
+
+from . import _io, errors
+
+if TYPE_CHECKING:
+    from _typeshed import WriteableBuffer
+
+# By process, and by the folder of the cache that they are in.
+_folders: dict[tuple[int, str], str] = {}
+_numbers = itertools.count()
+
+
+def private_name(storage: str, name: str) -> str:
+    """A place in the cache's folder that no other process uses, and that goes when this one ends."""
+    storage = os.path.abspath(storage)
+    folder = _folders.setdefault((os.getpid(), storage), os.path.join(storage, f"pactfs-drafts-{uuid.uuid4().hex}"))
+    os.makedirs(os.path.dirname(place := os.path.join(folder, name)), exist_ok=True)
+    return place
+
+
+def new_name(storage: str, name: str) -> str:
+    return private_name(storage, f"{next(_numbers)}-{os.path.basename(name)}")
+
+
+@atexit.register
+def _remove_folders() -> None:
+    for (process, _), folder in _folders.copy().items():
+        if process == os.getpid():
+            shutil.rmtree(folder, ignore_errors=True)
+
+
+def remove(local: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.remove(local)
+
+
+class Finished(NamedTuple):
+    """A whole file that awaits its upload. `path` is the cache's name for it."""
+
+    path: str
+    local: str
+    is_exclusive: bool
+
+    def move(self, target: str) -> Finished:
+        os.replace(self.local, target)
+        # Not every disk has links.
+        with contextlib.suppress(OSError):
+            os.symlink(os.path.abspath(target), self.local)
+        return self._replace(local=target)
+
+
+class Draft(_io.Raw):
+    """`save` is given it if it closes whole, and must then dispose of the local file."""
+
+    def __init__(self, path: str, mode: str, local: str, save: Callable[[Finished], None]) -> None:
+        self._file = io.FileIO(local, "x+")
+        self.local, self.save = local, save
+        self._removed_by: int | None = os.getpid()
+        super().__init__(path, mode, self._hand_over)
+
+    def _hand_over(self) -> None:
+        self._file.close()
+        self._removed_by = None
+        self.save(Finished(self.name, self.local, "x" in self.mode))
+
+    def note_not_saved(self) -> None:
+        """For a `save` that put the upload off."""
+        self._unsaved = self.failed_to_close = True
+
+    def readable(self) -> bool:
+        return "+" in self.mode
+
+    def writable(self) -> bool:
+        return True
+
+    def fileno(self) -> int:
+        return self._file.fileno()
+
+    def tell(self) -> int:
+        return self._file.tell()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        return self._file.seek(offset, whence)
+
+    def truncate(self, size: int | None = None, /) -> int:
+        return self._file.truncate(size)
+
+    def readinto(self, buffer: WriteableBuffer, /) -> int:
+        return self._file.readinto(buffer)
+
+    def _write(self, data: bytes) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self._file.write(rest) :]
+
+    def _release(self) -> None:
+        self._file.close()
+        if self._removed_by == os.getpid():
+            remove(self.local)
+
+    def __del__(self) -> None:
+        # The local file could not be made otherwise.
+        if hasattr(self, "_file"):
+            super().__del__()
+
+
+class _AsFsspecs(_io._AllOrNothing):
+    """What programs use of fsspec's `LocalTempFile`."""
+
+    raw: Any
+    fs: Any
+    size = None
+    autocommit = True
+
+    @property
+    def fh(self) -> _AsFsspecs:
+        return self
+
+    @property
+    def name(self) -> str:
+        return str(self.raw.local)
+
+    fn = name
+
+    @property
+    def path(self) -> str:
+        return str(self.raw.name)
+
+    def flush(self) -> None:
+        self.raw.check_close_has_not_failed()
+        super().flush()  # type: ignore[misc]
+
+    def commit(self) -> None:
+        self.close()
+
+    def discard(self) -> None:
+        if not self.raw._unsaved:
+            raise errors._of("invalid", f"{self.path} took effect as it closed; to take it back, use a transaction")
+        self.raw.discard()
+
+
+class _Writer(_AsFsspecs, io.BufferedWriter):
+    pass
+
+
+class _Random(_AsFsspecs, io.BufferedRandom):
+    pass
+
+
+def buffered(draft: Draft, cache: Any) -> IO[bytes]:
+    file = (_Random if draft.readable() else _Writer)(draft)
+    file.fs = cache
+    return cast(IO[bytes], file)
