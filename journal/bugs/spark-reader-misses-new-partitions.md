@@ -8,6 +8,8 @@
 
 **Still open** where the folder is written by its path, so that nobody tells the catalog. Reading every folder on the disk would bring back partitions that were dropped from the catalog on purpose, and pactfs holds the same in both cases.
 
+**Why no rule can decide it.** Write by path, and query: the new partition should count. Or write the same, run `REPAIR TABLE`, drop that partition from the external table, and query: it must not. The folders and the catalog are then the same in both cases, and so is any notice that the commit left, since the catalog may be changed by programs that do not have our jar.
+
 **Cost.** A query lists its catalog twice. If a driver is killed between the two steps, queries fail after a minute, until the table is repaired.
 
 **Test.** `test_a_query_just_after_sparks_own_commit_waits_for_its_partitions` and the next. `test_a_query_has_the_partitions_that_a_commit_has_just_added` is expected to fail.

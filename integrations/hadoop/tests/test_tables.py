@@ -326,9 +326,22 @@ def test_a_query_does_not_wait_for_a_notice_that_only_its_mount_remembers(spark,
 
 
 @one_catalog
-@pytest.mark.xfail(reason="spark-files-ignore-their-partitions-group", raises=AssertionError, strict=True)
-def test_appended_files_get_their_partitions_own_group(spark, cluster, table):
-    for command in ["mkdir", "-p"], ["chown", ":patients"], ["chmod", "2775"]:
-        cluster.run("pactfs", *command, f"/{table.name}/day=1")
-    spark.sql("select 1 as id, 1 as day").write.parquet(f"file://{table}", "append", partitionBy="day")
-    assert {file["group"] for file in cluster.json("ls", f"/{table.name}/day=1")} == {"patients"}
+@pytest.mark.parametrize("mode", ["append", "overwrite"])
+def test_files_get_what_their_own_partition_passes_on(spark, cluster, table, mode):
+    def attributes(folder):
+        return {(file["group"], file["copies"], str(file.get("coding"))) for file in cluster.json("ls", f"{top}/{folder}")}
+
+    top = f"/{table.name}"
+    cluster.run("pactfs", "mkdir", "-p", f"{top}/day=2")
+    for folder, group in (top, "lab"), (f"{top}/day=1", "patients"):
+        for command in ["mkdir", "-p"], ["chown", f":{group}"], ["chmod", "2775"]:
+            cluster.run("pactfs", *command, folder)
+    cluster.run("pactfs", "set-copies", "4", f"{top}/day=1")
+    cluster.run("pactfs", "set-coding", "8+4", f"{top}/day=1")
+    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+    spark.sql("select id, id as day, 0 as hour from range(1, 4)").write.parquet(f"file://{table}", mode, ["day", "hour"])
+    assert sorted(row.id for row in spark.read.parquet(f"file://{table}").collect()) == [1, 2, 3]
+    for day, group in (1, "patients"), (2, None), (3, "lab"):
+        [written] = attributes(f"day={day}/hour=0")
+        (table / f"day={day}/hour=0/_model").touch()
+        assert attributes(f"day={day}/hour=0") == {written} and group in (None, written[0])

@@ -50,6 +50,10 @@ final class Batch implements AutoCloseable {
       return new Request(Map.of("op", "rename", "from", from, "to", to));
     }
 
+    static Request copy(String from, String to) {
+      return new Request(Map.of("op", "clone", "from", from, "to", to));
+    }
+
     static Request createIfAbsent(String path) {
       return new Request(Map.of("op", "create", "path", path), "exists");
     }
@@ -103,6 +107,26 @@ final class Batch implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error.getMessage(), error);
     }
+  }
+
+  /** The reply to a {@code stat} of each path. They belong to no transaction, and so conflict with nothing. */
+  Map<String, JsonNode> statEach(List<String> paths) {
+    Map<String, JsonNode> replies = new HashMap<>();
+    try {
+      for (int done = 0; done < paths.size(); done += REQUESTS_UNANSWERED_MAX) {
+        int end = Math.min(done + REQUESTS_UNANSWERED_MAX, paths.size());
+        for (int id = done; id < end; id++) {
+          send(Map.of("id", id, "op", "stat", "path", paths.get(id)));
+        }
+        while (replies.size() < end) {
+          JsonNode reply = receive();
+          replies.put(paths.get(reply.path("id").asInt()), reply);
+        }
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException(error.getMessage(), error);
+    }
+    return replies;
   }
 
   /** Returns null if it committed, and otherwise the first reply that failed. */

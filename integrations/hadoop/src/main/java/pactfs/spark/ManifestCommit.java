@@ -162,7 +162,16 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     Map<String, String> places = new TreeMap<>();
     folders.forEach(folder -> places.put(folder, placeOf(folder)));
     places.values().forEach(place -> requests.add(Request.mkdirs(place)));
-    moves.forEach(move -> requests.add(Request.rename(move.staged(), places.get(move.folder()) + "/" + move.name())));
+    Set<String> likeStaging;
+    try (Batch batch = new Batch(job.getConfiguration())) {
+      likeStaging = Inheritance.sameAs(staging, places.values(), overwritten, batch);
+    }
+    for (Move move : moves) {
+      String place = places.get(move.folder());
+      String target = place + "/" + move.name();
+      // A copy moves no bytes and takes after its folder, but makes the transaction larger than a rename does.
+      requests.add(likeStaging.contains(place) ? Request.rename(move.staged(), target) : Request.copy(move.staged(), target));
+    }
     List<String> written = moves.stream().map(Move::partition).filter(Objects::nonNull).distinct().toList();
     Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
     String notice = output.resolve(NewPartitions.NOTICE_PREFIX + jobId).inPactfs();
