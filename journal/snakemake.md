@@ -55,3 +55,21 @@ A worker that is not root has not been tried, since only root could open `/dev/f
 
 - A one-job workflow took 11 s, of which the job took 2.4. We had set the interval between checks in `__post_init__`, but Snakemake starts its checking thread before it calls that, and the first sleep was its usual 10 s.
 - We expected an input that a rule hard-links to be left alone, since an unchanged file is not stored again. But Snakemake touches the output, and with it the input, just as on a disk.
+
+## Hard links
+
+The overlay copies each name of a file up apart, and what it holds at the end does not say what a rule did. Three releases inferred that, and each got some rules wrong.
+The rule is now: **a job is stored only if every copy of a hard-linked file is still there, and has at most grown, with no other name opened.** Otherwise it fails and changes nothing.
+That needs two facts that the upper layer lacks, and the worker's snapshot now records both: which names were opened, and which were copied up.
+Counting lookups in place of opens refused a plain append, since Snakemake itself looks up the names in its working folder.
+
+| way to know of a copy-up | |
+|---|---|
+| The overlay's `index=on` | It needs file handles, which a user namespace cannot open. |
+| Intercepting `unlink` and `rename` with seccomp | Not built. A signal would make those calls fail with `EINTR`, which programs do not expect. |
+| `inotify` on the overlay's work folder | Not built. Its events name inodes, whose numbers are reused. |
+| A read of the file's extended attribute | `cp -a` reads it too, so `cp -a a c; rm a` would be refused. |
+| **The request for the file's flags, which a copy-up makes since Linux 5.15** | Kept. A folder's copy-up makes it too, which proves for each job that its kernel does. |
+
+It refuses some rules that came out right before: an overwrite of a hard link in place, a rename or `chmod` of one that is then removed, an append beside an open of another name,
+and `cp -a` of a folder with hard links that is then removed. Each leaves the same evidence as a rule that came out wrong. On an older worker or kernel it refuses every rule that changes or removes a hard link.

@@ -6,6 +6,8 @@
 
 **Fix.** None. `cp -p` copies no extended attribute, so its result cannot be told from a file that the rule wrote.
 
+**Why no rule can decide it.** `cp cohort out` and `cp -p cohort out` differ only in the time that they leave, and Snakemake then touches the output. On a disk the first has your group. Failing both would refuse every copy of a group's file, and showing true groups takes a mapping that only root can make.
+
 **Test.** `test_a_copy_by_cp_p_keeps_its_group`, which is expected to fail.
 
 **Found by.** Reading, while [its family](snakemake-rule-changes-files-group.md) was mended.
