@@ -6,8 +6,10 @@
 
 **Fix.** Each folder has a lock, and a request takes those on its path (`paths.rs`). The kernel itself still locks the two parents against new lookups, and holds back other moves between folders, as it does on any filesystem.
 
+With several moves at once, `link` then got `ESTALE`, since it worked out its paths before it had their locks. So did the removal of an open file. Both now lock first.
+
 **Cost.** A lock for each folder of a request's path.
 
-**Test.** `mount::slow_moves::a_move_that_waits_holds_up_no_call_outside_its_tree`.
+**Test.** `mount::slow_moves::a_move_that_waits_holds_up_no_call_outside_its_tree`, and `mount::moved_folders::no_call_fails_while_its_own_mount_moves_the_folders_above_it`.
 
 **Found by.** An independent test of the fixes to quotas.

@@ -222,10 +222,11 @@ impl Tree {
             self.check_trusted_name(tenant, node).await?;
         }
         self.commit_for_new_name(tenant, node, thread).await?;
+        let _paths = lock_paths(&[node, &link.folder], &[]).await;
         let mut targets = known_paths(node);
         for _ in 0..TRIES_MAX {
             let target = if targets.is_empty() { self.find(tenant, node).await? } else { targets.remove(0) };
-            let (_paths, path) = (lock_paths(&[node, &link.folder], &[]).await, link.path()?);
+            let path = link.path()?;
             let mut checks = expect_folder(&link.folder)?;
             checks.push(Op::Expect { path: target.clone(), inode: node.inode });
             let ops = vec![Op::Link { target, path: path.clone() }, stat_op(&path)];
@@ -334,9 +335,9 @@ impl Tree {
 
     pub async fn remove(self: &Arc<Self>, tenant: &Tenant, link: &Link, what: Removal) -> Result<()> {
         self.commit_checkpoint(link).await?;
-        let remove = async |first: Step| {
+        let remove = async |last_link_of: Option<InodeId>| {
             let (_paths, path) = (self.lock_name(link).await, link.path()?);
-            let ops = first.into_iter().chain([Op::Remove { path, what }]).collect();
+            let ops = expect_last_link(&path, last_link_of).into_iter().chain([Op::Remove { path, what }]).collect();
             let ran = run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await;
             self.note_name(link, ran.is_ok());
             ran.map(drop)
@@ -356,11 +357,12 @@ impl Tree {
         if let Some(moved) = &moved {
             self.commit_for_new_name(tenant, moved, thread).await?;
         }
-        let rename = async |first: Step| {
+        let rename = async |last_link_of: Option<InodeId>| {
             let named = [moved.clone(), self.nodes.lock().at(new)];
             let folders = Vec::from_iter(named.iter().flatten().map(|it| &**it).filter(|it| it.kind == Kind::Dir));
             let _paths = lock_paths(&[&old.folder, &new.folder], &folders).await;
             let checks = [expect_folder(&old.folder)?, expect_folder(&new.folder)?].concat();
+            let first = expect_last_link(&new.path()?, last_link_of);
             let ops = first.into_iter().chain([Op::Rename { from: old.path()?, to: new.path()?, replace }]).collect();
             let ran = run_checked(&tenant.files, checks, ops).await;
             [old, new].into_iter().for_each(|link| self.note_name(link, false));
@@ -377,18 +379,18 @@ impl Tree {
         // Between two links of one file it does nothing.
         match replaced.filter(|replaced| moved.as_ref().is_none_or(|moved| moved.inode != replaced.inode)) {
             Some(_) => self.take_name(new, rename).await,
-            None => rename(Step::new()).await.inspect(|()| self.note_names_changed(&new.folder)),
+            None => rename(None).await.inspect(|()| self.note_names_changed(&new.folder)),
         }
     }
 
-    /// Runs a step that takes a name from what has it. `run` must put the operations that it is given before its own.
+    /// Runs a step that takes a name from what has it. If `run` is given a file, it must first [`expect_last_link`].
     async fn take_name<F: Future<Output = Result<()>>>(
         self: &Arc<Self>,
         link: &Link,
-        run: impl Fn(Step) -> F,
+        run: impl Fn(Option<InodeId>) -> F,
     ) -> Result<()> {
         let Some(node) = self.nodes.lock().at(link) else {
-            return run(Step::new()).await.inspect(|()| self.note_names_changed(&link.folder));
+            return run(None).await.inspect(|()| self.note_names_changed(&link.folder));
         };
         let links = node.state.lock().stat.links;
         // The kernel takes one off its own count afterwards, and refuses to link a file whose count is zero.
@@ -396,9 +398,9 @@ impl Tree {
         let mut open = self.versions_of(&node);
         open.retain(|version| !self.is_transaction && !version.state.lock().files.is_empty());
         let has_died = if open.is_empty() || links > 1 {
-            run(Step::new()).await.map(|()| links <= 1)
+            run(None).await.map(|()| links <= 1)
         } else {
-            self.take_last_name(&node, &open, link, run).await
+            self.take_last_name(&node, &open, run).await
         }?;
         self.note_names_changed(&link.folder);
         if has_died {
@@ -425,16 +427,14 @@ impl Tree {
         self: &Arc<Self>,
         node: &Node,
         open: &[Arc<Node>],
-        link: &Link,
-        run: impl Fn(Step) -> F,
+        run: impl Fn(Option<InodeId>) -> F,
     ) -> Result<bool> {
         let _turn = node.shared.turn.lock().await;
         for version in open {
             self.pin_for_good(version).await?;
         }
-        let path = link.path()?;
-        match run(vec![Op::Expect { path: path.clone(), inode: node.inode }, Op::ExpectLastLink { path }]).await {
-            Err(FuseError(Errno::ENOENT | Errno::EEXIST)) => return run(Step::new()).await.map(|()| false),
+        match run(Some(node.inode)).await {
+            Err(FuseError(Errno::ENOENT | Errno::EEXIST)) => return run(None).await.map(|()| false),
             ran => ran?,
         }
         for version in open {
@@ -444,6 +444,11 @@ impl Tree {
         self.lease_news.notify_one();
         Ok(true)
     }
+}
+
+fn expect_last_link(path: &FsPath, file: Option<InodeId>) -> Step {
+    let expect = |inode| vec![Op::Expect { path: path.clone(), inode }, Op::ExpectLastLink { path: path.clone() }];
+    file.map_or(Step::new(), expect)
 }
 
 /// Where a node is now, whoever has moved it.

@@ -246,3 +246,28 @@ fn an_open_file_can_be_linked_after_its_folder_has_moved_or_another_link_has_gon
         pactfs mv /d /e; pactfs rm /backup; ln -L /dev/fd/3 mount/one; ln -L /dev/fd/4 mount/two");
     assert_eq!(cluster.sh("pactfs cat /one /two"), "f\ng\n");
 }
+
+#[test]
+fn no_call_fails_while_its_own_mount_moves_the_folders_above_it() {
+    let program = r#"
+        import concurrent.futures
+        sh("mkdir -p here/top/middle/work here/aside")
+        work, top, middle, aside = [os.open(f"here/{it}", os.O_RDONLY) for it in ("top/middle/work", "top", "top/middle", "aside")]
+        def move(old_folder, old, new_folder, new):
+            while not done.is_set():
+                os.rename(old, new, src_dir_fd=old_folder, dst_dir_fd=new_folder)
+                os.rename(new, old, src_dir_fd=new_folder, dst_dir_fd=old_folder)
+        root, done, pool = os.open("here", os.O_RDONLY), threading.Event(), concurrent.futures.ThreadPoolExecutor(3)
+        moves = [pool.submit(move, *it) for it in [(root, "top", root, "t"), (top, "middle", aside, "m"), (middle, "work", middle, "w")]]
+        try:
+            os.chdir(work)
+            for _ in range(60):
+                file = os.open("f", os.O_RDWR | os.O_CREAT)
+                os.link("f", "g"), os.rename("g", "h"), os.unlink("h"), os.unlink("f")
+                os.write(file, b"private"), os.close(file)
+        finally:
+            done.set()
+        print(*[it.result() for it in moves], os.listdir("."))"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None None None []\n");
+}
