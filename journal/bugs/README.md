@@ -20,7 +20,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
 | [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
-| [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader fails when another user leaves a group (open) |
+| [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader failed when another user left a group |
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use fuser::LockOwner;
 use pactfs_client::LockHolder;
+use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -22,6 +23,8 @@ pub struct OpenFile {
     pub opened_as: Option<Link>,
     /// With the base that it reads.
     pub read_ahead: Mutex<(Weak<Base>, ReadAhead)>,
+    /// The last version whose base was another user's, and the same in its own user's session if that could still be had.
+    pub spare_base: Mutex<Option<(FileVersion, Option<Arc<Base>>)>>,
     /// The fence of the thread that last wrote, with that thread and the fences' count of changes.
     pub fence: Mutex<((u32, u64), Option<LockHolder>)>,
     pub conversion: Mutex<Option<Conversion>>,
@@ -65,6 +68,7 @@ impl OpenFile {
             opened_as,
             read_ahead,
             fence,
+            spare_base: Mutex::default(),
             conversion: Mutex::default(),
             resizings: Some(resizings).into(),
             has_failed_to_close,

@@ -56,6 +56,10 @@ impl Tree {
         if let Err(fault) = self.catch_up_at_open(&file).await {
             return self.abandon(&file, fault).await;
         }
+        let base = node.state.lock().base.clone();
+        if let Some(base) = base.filter(|_| file.access.read) {
+            self.spare_base(&file, &base).await;
+        }
         Ok(file)
     }
 

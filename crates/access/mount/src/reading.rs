@@ -85,10 +85,28 @@ impl Tree {
         }
     }
 
+    /// A pin ends with its session, as when its user leaves a group. So each reader of another user's base keeps one of its own.
+    pub async fn spare_base(&self, file: &OpenFile, base: &Base) -> Option<Arc<Base>> {
+        let version = base.stat.file_version();
+        if base.tenant.number == file.grip.tenant.number {
+            return None;
+        } else if let Some((_, spare)) = file.spare_base.lock().as_ref().filter(|(spared, _)| *spared == version) {
+            return spare.clone();
+        }
+        let spare = match self.pin(&file.grip).await {
+            Ok(newest) => in_place_of(base, newest),
+            Err(FuseError::STALE) => None,
+            Err(_) => return None,
+        };
+        *file.spare_base.lock() = Some((version, spare.clone()));
+        spare
+    }
+
     async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
         if base.tenant.number != file.grip.tenant.number {
             self.tenants.check_not_revoked(&file.grip.tenant).await?;
         }
+        let spare = self.spare_base(file, &base).await;
         let fetched = {
             let (read, read_ahead) = &mut *file.read_ahead.lock();
             if !std::ptr::eq(read.as_ptr(), &*base) {
@@ -112,15 +130,17 @@ impl Tree {
             return Err(error.into());
         }
         // Its pin may have expired while we were paused, or have been another user's who has been revoked.
-        let newest = self.pin(&file.grip).await?;
-        if newest.stat.file_version() != base.stat.file_version() && !newest.stat.continues(&base.stat) {
+        let renewed = match spare {
+            Some(spare) if !spare.files.has_lost_its_session().await => Some(spare),
+            _ => in_place_of(&base, self.pin(&file.grip).await?),
+        };
+        let Some(renewed) = renewed else {
             tracing::warn!(
                 "{} has changed, and the version that was open is no longer kept: {error}",
                 describe(&file.node)
             );
             return Err(FuseError::STALE);
-        }
-        let renewed = Arc::new(Base { stat: base.stat.clone(), ..newest });
+        };
         file.node
             .state
             .lock()
@@ -130,4 +150,10 @@ impl Tree {
             .for_each(|own| *own = renewed.clone());
         Ok(vec![renewed.read(range).await?])
     }
+}
+
+/// `None` unless `newest` has all the bytes of `base`.
+fn in_place_of(base: &Base, newest: Base) -> Option<Arc<Base>> {
+    let has_all = newest.stat.file_version() == base.stat.file_version() || newest.stat.continues(&base.stat);
+    has_all.then(|| Arc::new(Base { stat: base.stat.clone(), ..newest }))
 }

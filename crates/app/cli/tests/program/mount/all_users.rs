@@ -182,6 +182,26 @@ fn leaving_a_group_costs_the_next_open_only_that_groups_rights() {
 }
 
 #[test]
+fn a_reader_keeps_its_version_when_the_one_who_opened_it_first_leaves_a_group() {
+    check(
+        r#"
+        printf old | pactfs put - /f; pactfs chmod 644 /f
+        python "if True:
+            import subprocess
+            def opened(name):
+                os.seteuid(pwd.getpwnam(name).pw_uid); file = os.open('mount/f', os.O_RDONLY); os.seteuid(0); return file
+            first, second = opened('daemon'), opened('bin')
+            os.close(first)
+            script = 'printf new | pactfs put - /f; pactfs user set daemon --group other'
+            subprocess.run(['sh', '-ec', script], env={**os.environ, 'PATH': '$PATH'}, check=True)
+            # Its next open finds out that the session has ended.
+            opened('daemon')
+            assert os.read(second, 9) == b'old'
+        ""#,
+    );
+}
+
+#[test]
 fn a_passed_descriptor_gives_its_bytes_and_nothing_more() {
     check(
         r#"
