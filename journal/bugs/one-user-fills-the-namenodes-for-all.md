@@ -4,10 +4,12 @@
 
 **Cause.** Room went to whoever came first, and at the reserve all were refused alike.
 
-**Fix.** The first eighth of the reserve is shared by dynamic thresholds: a user may take up to half as much as is then left. One who fills the disks stops at a third of it. Accounts are cut down to what the disks show, the smallest first, so rewriting costs nothing.
-Whatever was accepted before still is.
+**Fix.** The first quarter of the reserve is shared by dynamic thresholds: a user may take up to an eighth as much as is then left. One who fills the disks stops at a ninth of it. Accounts are cut down to what the disks show, the smallest first, so rewriting costs nothing.
+Whatever was accepted before still is. A user who has taken less than another waits up to 20 s for room, before being refused.
 
-**Cost.** Many users together can leave removals an eighth less of the reserve. The accounts are in memory, so under each new coordinator a user can take a third of what is left.
+**Tried.** An eighth of the reserve, of which each might take half of what was left. A copy of 1,000 names counted four times its charge until it was flushed, so another user was still refused for a second.
+
+**Cost.** Many users together can leave removals a quarter less of the reserve. The accounts are in memory, so under each new coordinator a user can take a ninth of what is left.
 
 **Test.** `a_user_who_fills_the_namenodes_does_not_stop_another`.
 

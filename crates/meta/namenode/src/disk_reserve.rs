@@ -6,7 +6,7 @@
 //! is filled by something else, is evicted as before and stops nobody. A namenode that is silent, or is no member, lends
 //! no room. But if it may have some, a commit waits for it before it is refused.
 //!
-//! Its first eighth is [shared among the users](crate::last_room), so that one who fills the disks does not stop the others.
+//! Its first quarter is [shared among the users](crate::last_room), so that one who fills the disks does not stop the others.
 //!
 //! A removal of what a pin still sees frees nothing, and takes room for the old versions. It may use half of the reserve,
 //! which leaves the rest for deleting the snapshot. Taking removed trees apart stops sooner, so that it leaves room to remove more.
@@ -156,11 +156,14 @@ impl DiskReserve {
         self.need(transaction, pins).is_err()
     }
 
-    /// Whether it must be refused only because some namenode is silent, or is no member; or because earlier removals are
-    /// still charged the most that they could take, which the next flush will correct.
+    /// Whether it must be refused only because some namenode is silent, or is no member; or because earlier removals, or
+    /// another user's larger changes, may still count for the most that they could take. The next flush corrects that.
     pub fn is_worth_waiting_for(&self, transaction: &Transaction, pins: &Pins) -> bool {
-        let awaits_flush = || transaction.only_frees() && !self.upkeep.lock().unflushed_pinned.is_empty();
-        (self.may_find_room.load(Ordering::Relaxed) || awaits_flush()) && self.is_short_for(transaction, pins)
+        let awaits_flush = || match transaction.only_frees() {
+            true => !self.upkeep.lock().unflushed_pinned.is_empty(),
+            false => self.last_room.lock().is_outdone(&transaction.user().name, cost(transaction)),
+        };
+        self.is_short_for(transaction, pins) && (self.may_find_room.load(Ordering::Relaxed) || awaits_flush())
     }
 
     /// Call this in the sequencer, for a transaction that is about to commit.
@@ -311,7 +314,7 @@ impl DiskReserve {
             // Even reads make the audit log grow, so it would use up the reserve unless its room were kept too.
             let audit_bytes = audit_log.bytes_to_come(space.total_bytes) as i64;
             let (growth_bytes, growth_bytes_max) = (growth_bytes - audit_bytes, free - reserve / 4 - audit_bytes);
-            let last_bytes = (growth_bytes + reserve / 8).min(growth_bytes_max);
+            let last_bytes = (growth_bytes + reserve / 4).min(growth_bytes_max);
             Some(Room { growth_bytes, upkeep_bytes, pinned_bytes, unpinned_bytes, growth_bytes_max, last_bytes })
         };
         self.host.blocking(measure).await

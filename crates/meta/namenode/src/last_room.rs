@@ -1,7 +1,7 @@
 //! Fair sharing by dynamic thresholds, as switches share a buffer: the first part of the [reserve](crate::disk_reserve), from
 //! which each user may take only a fraction of what is left.
 //!
-//! Whoever fills the namenodes goes on into this room, and is stopped with two thirds of it untouched. Others then go on.
+//! Whoever fills the namenodes goes on into this room, and is stopped with most of it untouched. Others then go on.
 //! No quota need be set, and nobody has to be found guilty.
 //!
 //! Commits are charged more than they take, and some rows are freed again. So the accounts are cut down to what the disks show,
@@ -10,8 +10,8 @@
 
 use std::collections::BTreeMap;
 
-/// For each byte that a user has taken, so many must be left.
-const LEFT_PER_TAKEN: i64 = 2;
+/// For each byte that a user has taken, so many must be left. Until it is flushed, a row can count four times what it was charged.
+const LEFT_PER_TAKEN: i64 = 8;
 
 #[derive(Default)]
 pub(crate) struct LastRoom {
@@ -21,6 +21,12 @@ pub(crate) struct LastRoom {
 impl LastRoom {
     pub fn admits(&self, user: &str, bytes: i64, left_bytes: i64) -> bool {
         (self.taken.get(user).unwrap_or(&0) + bytes) * LEFT_PER_TAKEN <= left_bytes - bytes
+    }
+
+    /// Whether another has taken more than `user` then would have.
+    pub fn is_outdone(&self, user: &str, bytes: i64) -> bool {
+        let own = self.taken.get(user).unwrap_or(&0) + bytes;
+        self.taken.values().any(|&taken| taken > own)
     }
 
     pub fn take(&mut self, user: &str, bytes: i64) {
@@ -47,13 +53,13 @@ mod tests {
     fn another_users_rewrites_are_never_stopped_and_win_nothing_back_for_one_who_fills() {
         let (mut room, mut used) = (LastRoom::default(), 0);
         for _ in 0..1000 {
-            if room.admits("eve", 40, 900 - used) {
+            if room.admits("eve", 40, 2700 - used) {
                 room.take("eve", 40);
                 used += 10;
             }
             room.settle(used);
-            if used > 20 {
-                assert!(room.admits("bob", 20, 900 - used));
+            if used > 100 {
+                assert!(room.admits("bob", 20, 2700 - used));
                 room.take("bob", 20);
                 room.settle(used);
             }

@@ -95,8 +95,12 @@ fn an_administrators_order_that_got_no_answer_is_in_doubt() {
     followers().for_each(|name| cluster.pause(name).unwrap());
     // On a busy machine it may run out of time before it has sent anything.
     eventually("it is sent", || cluster.try_sh("pactfs admin drain dn1 --timeout 1s").code == Some(3));
+    let deposed = coordinator.as_str().unwrap();
+    cluster.pause(deposed).unwrap();
     followers().for_each(|name| cluster.resume(name).unwrap());
-    eventually("it has a line", || cluster.sh("pactfs audit").contains("admin drain dn1"));
+    cluster.sh("pactfs mkdir /under-its-successor --timeout 5m");
+    cluster.resume(deposed).unwrap();
+    eventually("it has a line", || cluster.sh("pactfs audit").contains("in_doubt request admin drain dn1"));
 }
 
 #[test]

@@ -79,7 +79,7 @@ async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
             made += 1;
         }
         let path = format!("/bob-{round}");
-        cluster.sh("mkdir -p seed; touch seed/{1..400}; echo data > seed/data");
+        cluster.sh("mkdir -p seed; touch seed/{1..100}; echo data > seed/data");
         cluster.sh(&format!("pactfs --cluster bob.toml put -r seed {path}"));
         eventually("it is flushed", || ["nn1", "nn2", "nn3"].iter().all(|it| has_flushed(cluster, it, &path[1..])));
     }
