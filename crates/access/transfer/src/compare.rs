@@ -3,7 +3,7 @@
 //! Equal sizes and times prove nothing: all files of one commit have one time, and `touch` can give a file any.
 //!
 //! A file that cannot be read counts as different. If it is the copy, it is replaced. If it is the original, copying
-//! it reports the cause.
+//! it reports the cause. But in an outage each file would wait for the whole timeout, so the caller is asked whether to go on.
 
 use std::fs::File;
 use std::io::Read;
@@ -11,6 +11,7 @@ use std::io::Read;
 use anyhow::Result;
 use bytes::Bytes;
 use pactfs_client::{FileRange, TO_THE_END};
+use pactfs_types::{Error, ErrorKind};
 
 use crate::facts::Facts;
 use crate::local::LocalTree;
@@ -26,12 +27,17 @@ pub async fn have_same_bytes(
     stored: &StoredTree,
     folder: &str,
     files: Vec<(String, Facts)>,
+    on_outage: impl AsyncFn(Error) -> Result<()>,
 ) -> Result<Vec<bool>> {
     let (mut are_same, mut ranges, mut small_files) = (Vec::new(), Vec::new(), Vec::new());
     for (place, (name, listed)) in files.into_iter().enumerate() {
         let path = join(folder, &name);
         if listed.size > SMALL_FILE_BYTES_MAX {
-            are_same.push(compare_large(local, stored, path, listed).await.unwrap_or(false));
+            let compared = compare_large(local, stored, path, listed).await;
+            if let Some(outage) = compared.as_ref().err().and_then(|it| it.downcast_ref()).filter(|it| is_outage(it)) {
+                on_outage(outage.clone()).await?;
+            }
+            are_same.push(compared.unwrap_or(false));
         } else {
             are_same.push(false);
             ranges.push(FileRange { path: stored.path(&path)?, offset: 0, length: listed.size + 1 });
@@ -39,6 +45,9 @@ pub async fn have_same_bytes(
         }
     }
     let read = if ranges.is_empty() { Vec::new() } else { stored.files.read_many(&ranges).await? };
+    if let Some(outage) = read.iter().filter_map(|it| it.as_ref().err()).find(|it| is_outage(it)) {
+        on_outage(outage.clone()).await?;
+    }
     let folder = folder.to_owned();
     let compare_small = move |local: &LocalTree| {
         let folder = local.open_folder(&folder)?;
@@ -53,6 +62,10 @@ pub async fn have_same_bytes(
         Ok(are_same)
     };
     local.with(compare_small).await
+}
+
+fn is_outage(error: &Error) -> bool {
+    error.kind == ErrorKind::Unavailable
 }
 
 async fn compare_large(local: &LocalTree, stored: &StoredTree, path: String, listed: Facts) -> Result<bool> {

@@ -4,6 +4,8 @@ use pactfs_types::InodeId;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
 
+use crate::storage::Storage;
+
 /// What is known of a file, folder or link without reading it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Facts {
@@ -17,8 +19,8 @@ pub struct Facts {
     pub owner: String,
     pub group: String,
     pub target: Option<String>,
-    /// How many copies each block has. Zero on this machine.
-    pub copies: u8,
+    /// The default on this machine.
+    pub storage: Storage,
     pub id: FileId,
     pub may_have_other_names: bool,
 }

@@ -1,67 +1,168 @@
 //! Fencing between exports from several machines to one shared folder, which cannot see each other's [turns](crate::turn).
 //!
-//! Each puts a token in its top before it takes its snapshot, and removes those in the folders above and below. It checks
-//! its own token after writing a draft and before renaming that. So once an export has removed another's token and then
-//! a folder's drafts, the other can put no file there, however long it was paused. A killed export holds nobody up.
+//! An export renames a file only below a token of its own that is older than its snapshot, and it checks that token after
+//! writing the draft. It also removes others' tokens in the folders above and below. So once an export has removed another's
+//! token and then a folder's drafts, the other can put no file there, however long it was paused.
+//!
+//! One token in the top covers all. If the top is closed to us, a first pass changes nothing, and puts tokens where they
+//! will be needed. The next pass takes a new snapshot.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::fs::{self, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use crate::drafts::{close_draft, create_draft, draft_name, remove_draft};
+use crate::local::LocalTree;
+use crate::tree::split;
 
 /// It is a draft's name, so an export removes those below its top as it does other leftovers.
-pub const TOKEN_NAME: &str = ".pactfs-draft-0000000000000000";
+const TOKEN_NAME: &str = ".pactfs-draft-0000000000000000";
 const TAKEN_OVER: &str =
     "an export from another machine has taken over this folder; run this again once that has ended";
 
 pub struct Fence {
-    top: OwnedFd,
-    /// None if we may not write in the top.
-    token: Option<TokenId>,
+    tree: LocalTree,
+    top_path: PathBuf,
+    state: Mutex<FenceState>,
+}
+
+#[derive(Default)]
+struct FenceState {
+    /// By the path of their folders.
+    tokens: BTreeMap<String, TokenId>,
+    /// Whether one of them is newer than the snapshot.
+    has_grown: bool,
+}
+
+impl FenceState {
+    fn covering<'a>(&self, folder: &'a str) -> Option<(&'a str, TokenId)> {
+        upwards(folder).find_map(|path| Some((path, *self.tokens.get(path)?)))
+    }
 }
 
 /// The inode's number alone could be given to a later token.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct TokenId {
     inode: u64,
     made: std::time::SystemTime,
 }
 
 impl Fence {
-    pub fn raise(top_path: &Path) -> Result<Self> {
-        let top = OwnedFd::from(File::open(top_path)?);
-        let token = unless_denied(keeping_attributes(&top, || {
-            close_draft(create_draft(&top, TOKEN_NAME)?)?;
-            let token = TokenId::of(&top, &draft_name(TOKEN_NAME))?.context(TAKEN_OVER)?;
-            fs::renameat(&top, draft_name(TOKEN_NAME), &top, TOKEN_NAME)?;
-            Ok(token)
-        }))?;
-        let fence = Self { top, token };
-        for above in top_path.canonicalize()?.ancestors().skip(1) {
-            unless_denied(remove_draft(&fs::open(above, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?, TOKEN_NAME))?;
-        }
+    pub fn raise(tree: &LocalTree, top_path: &Path) -> Result<Self> {
+        let fence = Self { tree: tree.clone(), top_path: top_path.canonicalize()?, state: Mutex::default() };
+        fence.extend_to("")?;
         Ok(fence)
     }
 
-    pub fn check(&self) -> Result<()> {
-        ensure!(self.token.is_none() || TokenId::of(&self.top, TOKEN_NAME)? == self.token, TAKEN_OVER);
+    /// Comes before each snapshot.
+    pub fn begin_pass(&self) -> Result<()> {
+        self.state.lock().has_grown = false;
+        self.top_path.ancestors().skip(1).try_for_each(|above| self.stop_export_to(above))
+    }
+
+    /// Whether this pass must change nothing more, and be followed by another.
+    pub fn has_grown(&self) -> bool {
+        self.state.lock().has_grown
+    }
+
+    /// Sees that a token covers the folder, unless we may not write there.
+    pub fn extend_to(&self, folder: &str) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.covering(folder).is_some() {
+            return Ok(());
+        }
+        // The highest covers most. One in another's folder would change its time for good, so that must be the very folder.
+        for path in Vec::from_iter(upwards(folder)).into_iter().rev() {
+            let opened = self.tree.open_folder(path)?;
+            let is_ours = fs::fstat(&opened)?.st_uid == rustix::process::geteuid().as_raw();
+            if (is_ours || path == folder)
+                && let Some(token) = unless_denied(keeping_attributes(&opened, || TokenId::plant(&opened)))?
+            {
+                state.tokens.insert(path.to_owned(), token);
+                state.has_grown = true;
+                break;
+            }
+        }
         Ok(())
+    }
+
+    pub fn is_own_token(&self, folder: &str, name: &str) -> bool {
+        name == TOKEN_NAME && self.state.lock().tokens.contains_key(folder)
+    }
+
+    /// Fails if the folder's token has gone.
+    pub fn check(&self, folder: &str) -> Result<()> {
+        let Some((path, token)) = self.state.lock().covering(folder) else { return Ok(()) };
+        ensure!(TokenId::of(&self.tree.open_folder(path)?, TOKEN_NAME)? == Some(token), TAKEN_OVER);
+        Ok(())
+    }
+
+    /// Also fails if it has none.
+    pub fn check_for_rename(&self, folder: &str) -> Result<()> {
+        let is_covered = self.state.lock().covering(folder).is_some();
+        ensure!(is_covered, "another user's export has a {TOKEN_NAME} in its folder; once that has ended, remove it");
+        self.check(folder)
     }
 
     /// Fails if it has not stood until now.
     pub fn lower(&self) -> Result<()> {
-        self.check()?;
-        self.token.as_ref().map_or(Ok(()), |_| keeping_attributes(&self.top, || remove_draft(&self.top, TOKEN_NAME)))
+        let remove = |path: &String| {
+            let folder = self.check(path).and_then(|()| self.tree.open_folder(path))?;
+            keeping_attributes(&folder, || remove_draft(&folder, TOKEN_NAME))
+        };
+        let paths = Vec::from_iter(self.state.lock().tokens.keys().cloned());
+        Vec::from_iter(paths.iter().map(remove)).into_iter().collect()
+    }
+
+    /// Removes the token of a folder above the top. Nobody can tell a killed export from a paused one.
+    fn stop_export_to(&self, above: &Path) -> Result<()> {
+        let token = above.join(TOKEN_NAME);
+        // NFS answers a `stat` from its cache, so the removal is always tried.
+        let by_path = fs::open(above, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        if unless_denied(remove_draft(&by_path, TOKEN_NAME))?.is_some() {
+            return Ok(());
+        }
+        let Ok(theirs) = token.symlink_metadata() else { return Ok(()) };
+        if let Ok(folder) = File::open(above).map(OwnedFd::from)
+            && unless_denied(keeping_attributes(&folder, || remove_draft(&folder, TOKEN_NAME)))?.is_some()
+        {
+            return Ok(());
+        }
+        let top = fs::fstat(self.tree.open_folder("")?)?;
+        // Anybody can make such a file in /tmp, so it counts only if its owner could write in the top.
+        let could_write = [0, top.st_uid].contains(&theirs.uid()) || top.st_mode & 0o022 != 0;
+        ensure!(
+            !could_write,
+            "another user's export to {} runs on another machine, or was killed, and could undo this one; once it has \
+             ended, have them run it again or remove {}",
+            above.display(),
+            token.display()
+        );
+        Ok(())
     }
 }
 
+/// A folder's path, and then those above it as far as the top.
+fn upwards(folder: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(folder), |path| (!path.is_empty()).then(|| split(path).0))
+}
+
 impl TokenId {
+    fn plant(folder: &OwnedFd) -> Result<Self> {
+        close_draft(create_draft(folder, TOKEN_NAME)?)?;
+        let draft = draft_name(TOKEN_NAME);
+        let token = Self::of(folder, &draft)?.context(TAKEN_OVER)?;
+        fs::renameat(folder, &draft, folder, TOKEN_NAME).inspect_err(|_| _ = remove_draft(folder, &draft))?;
+        Ok(token)
+    }
+
     /// It opens the file, since NFS answers a `stat` from its cache. Another user's token is closed to us.
     fn of(folder: &OwnedFd, name: &str) -> Result<Option<Self>> {
         let about = match fs::openat(folder, name, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())

@@ -8,15 +8,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use pactfs_client::{Change, Files, Staged};
-use pactfs_types::coding::Coding;
-use pactfs_types::op::{AttributeChange, IfExists, Kind, NamedSnapshot, Op, Removal, Stat, WriteAt, XattrChange};
+use pactfs_client::{Change, Client, Files, Staged};
+use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat, WriteAt, XattrChange};
 use pactfs_types::{Error, ErrorKind, FsPath, User};
 
 use crate::compare::have_same_bytes;
 use crate::facts::Facts;
 use crate::listing::Listing;
 use crate::local::LocalTree;
+use crate::storage::Storage;
 use crate::stored::StoredTree;
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
@@ -26,11 +26,10 @@ use crate::tree::{
 const CHUNK_BYTES: u64 = 4 << 20;
 
 pub struct StoredDestination {
+    pub client: Client,
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
-    /// What a new folder gets where the tree is made. One that asked for more keeps that, as with `cp -r`.
-    pub copies_min: u8,
     /// The transactions that were begun, less those that are known to have changed nothing.
     pub possible_commits: AtomicU64,
     pub progress: ProgressBar,
@@ -38,7 +37,7 @@ pub struct StoredDestination {
 
 pub enum Origin {
     Local(LocalTree),
-    Snapshot { name: String, top: FsPath },
+    Snapshot { name: String, top: FsPath, floor: Storage },
 }
 
 pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
@@ -46,13 +45,22 @@ pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
     CopyAttributes::new(original, keeps_owner, user.superuser || user.is_in(&original.group))
 }
 
-pub fn attribute_change(CopyAttributes { mode, mtime_ns, owner, group, copies }: CopyAttributes) -> AttributeChange {
+/// The same for something from a snapshot.
+pub fn stamp_with_storage(user: &User, original: &Facts, floor: Storage) -> CopyAttributes {
+    let Storage { copies, coding } = original.storage.raised_to(floor);
+    CopyAttributes { copies: Some(copies), coding: Some(coding), ..stamp_by(user, original) }
+}
+
+pub fn attribute_change(
+    CopyAttributes { mode, mtime_ns, owner, group, copies, coding }: CopyAttributes,
+) -> AttributeChange {
     AttributeChange {
         mode: Some(mode),
         mtime_ns: Some(mtime_ns),
         owner,
         group,
         copies,
+        coding,
         of_link: true,
         ..Default::default()
     }
@@ -79,7 +87,9 @@ impl DestinationTree for StoredDestination {
         match &self.origin {
             Origin::Local(local) => {
                 let files = files.into_iter().map(|file| (file.name, file.original)).collect();
-                have_same_bytes(local, &self.tree, folder, files).await
+                let on_outage =
+                    async |outage| self.takes_bytes().await?.then_some(()).ok_or(anyhow::Error::new(outage));
+                have_same_bytes(local, &self.tree, folder, files, on_outage).await
             }
             // Sharing a file's blocks again costs less than reading them.
             Origin::Snapshot { .. } => Ok(vec![false; files.len()]),
@@ -117,8 +127,16 @@ impl DestinationTree for StoredDestination {
 
 impl StoredDestination {
     pub fn stamp(&self, original: &Facts) -> CopyAttributes {
-        let copies = Some(original.copies).filter(|&copies| original.kind == Kind::Dir && copies > self.copies_min);
-        CopyAttributes { copies, ..stamp_by(&self.user, original) }
+        match self.origin {
+            Origin::Local(_) => stamp_by(&self.user, original),
+            Origin::Snapshot { floor, .. } => stamp_with_storage(&self.user, original, floor),
+        }
+    }
+
+    /// A copy that is out of reach can be replaced, provided that the cluster stores blocks. This one is never committed.
+    async fn takes_bytes(&self) -> Result<bool> {
+        let probe = self.client.begin().await?;
+        Ok(probe.is_stored(&probe.stage_tentatively(Bytes::from_static(&[0])).await?).await)
     }
 
     async fn counted<T>(&self, transaction: impl Future<Output = Result<T, Error>>) -> Result<T> {
@@ -130,22 +148,14 @@ impl StoredDestination {
         Ok(outcome?)
     }
 
-    /// The snapshot that has the origin's name now, if the origin is one and it is listed.
-    pub async fn snapshot(&self) -> Result<Option<NamedSnapshot>> {
-        let Origin::Snapshot { name, .. } = &self.origin else { return Ok(None) };
-        Ok(self.tree.files.snapshots().await?.into_iter().find(|snapshot| snapshot.name == *name))
-    }
-
-    /// What gives a folder its original's coding and extended attributes, which only a snapshot has, in place of any
+    /// What gives a folder its original's extended attributes, which only a snapshot has, in place of any
     /// that an earlier run gave it. It changes the mode.
     pub async fn extras_of(&self, below: &str) -> Result<Vec<Op>> {
-        let Origin::Snapshot { name, top } = &self.origin else { return Ok(Vec::new()) };
+        let Origin::Snapshot { name, top, .. } = &self.origin else { return Ok(Vec::new()) };
         let source = StoredTree::new(&self.tree.files.at(name), top.clone());
         let (from, path) = (source.path(below)?, self.tree.path(below)?);
-        let (stat, xattrs, earlier) =
-            futures::try_join!(source.files.stat(&from), source.files.xattrs(&from), self.tree.files.xattrs(&path))?;
-        let coding = Some(stat.coding).filter(|&coding| coding != Coding::None);
-        let change = AttributeChange { mode: Some(0o700), coding, ..Default::default() };
+        let (xattrs, earlier) = futures::try_join!(source.files.xattrs(&from), self.tree.files.xattrs(&path))?;
+        let change = AttributeChange { mode: Some(0o700), ..Default::default() };
         let removals = earlier.into_keys().map(|name| (name, XattrChange::Remove));
         let changes = removals.chain(xattrs.into_iter().map(|(name, value)| (name, XattrChange::Set(value))));
         let changes = changes.map(|(name, change)| Op::ChangeXattr { path: path.clone(), name, change });
@@ -187,8 +197,8 @@ impl StoredDestination {
                 original
             }
         };
-        let copies = task.copies.filter(|_| original.kind == Kind::File);
-        let stamp = CopyAttributes { copies, ..self.stamp(original) };
+        let mut stamp = self.stamp(original);
+        stamp.copies = stamp.copies.or(task.copies.filter(|_| original.kind == Kind::File));
         change.push(Op::SetAttributes { path, change: attribute_change(stamp) });
         Ok(())
     }
@@ -202,7 +212,7 @@ impl StoredDestination {
     ) -> Result<(), Error> {
         let path = self.tree.path(below)?;
         match (&self.origin, original.kind, &original.target) {
-            (Origin::Snapshot { name, top }, ..) => {
+            (Origin::Snapshot { name, top, .. }, ..) => {
                 change.push(Op::CloneAt { snapshot: name.clone(), from: top.join(below)?, to: path, recursive: true });
                 self.progress.inc(original.size);
             }

@@ -14,6 +14,7 @@
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
 //! | `drafts`, `turn`, `fence` | an export's unfinished files, and keeping two exports apart |
+//! | `storage` | the copies and coding of what comes from a snapshot |
 //! | `staging` | making a new tree appear whole |
 
 #![forbid(unsafe_code)]
@@ -30,6 +31,7 @@ mod local;
 mod mirror;
 mod outbound;
 mod staging;
+mod storage;
 mod stored;
 mod tree;
 mod turn;
@@ -41,19 +43,20 @@ use std::sync::atomic::Ordering;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{AttributeChange, Kind, Op, SYSTEM_FOLDER, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, InodeId, User};
+use pactfs_types::op::{Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
+use pactfs_types::{Error, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by};
+use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by, stamp_with_storage};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
 use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
-use crate::staging::StagedTree;
+use crate::staging::{DraftKind, StagedTree};
+use crate::storage::{Storage, given_since, if_seen, is_old_name};
 use crate::stored::{StoredTree, facts};
 use crate::tree::{SourceTree, TreeFolder};
 use crate::turn::ExportTurn;
@@ -75,15 +78,19 @@ pub async fn import(
     );
     let (user, origin) = (client.whoami().await?, Origin::Local(source.clone()));
     let inbound = StoredDestination {
+        client: client.clone(),
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
-        copies_min: 0,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };
     if !client.exists(path).await? {
-        return stage(&source, inbound, &[], unchanged, progress).await;
+        let top = source.list(&TreeFolder::TOP).await?.itself;
+        let staging = StagedTree::claim(client, path, DraftKind::Import, &[], &inbound.user).await?;
+        let stamp = attribute_change(inbound.stamp(&top));
+        let tally = fill(&source, inbound, &staging, unchanged).await?;
+        return staging.publish(stamp).await.map(|()| tally);
     }
     match mirror(&source, &inbound, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
@@ -108,42 +115,73 @@ pub async fn revive_tree(
 ) -> Result<Tally> {
     ensure!(!client.exists(to).await?, "{to} exists already; give a new name, or remove it first");
     let source = StoredTree::new(&client.at(snapshot), from.clone());
-    let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone() };
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
-    let parents = parents_as_they_were(&source.files, to, &user).await?;
-    let inbound =
-        StoredDestination { tree, origin, user, copies_min: 0, possible_commits: 0.into(), progress: progress.clone() };
-    stage(&source, inbound, &parents, Unchanged::SameBytes, progress).await
+    let named = || async { anyhow::Ok(client.snapshots().await?.into_iter().find(|it| it.name == snapshot)) };
+    let first_named = named().await?;
+    let (top, original) = (source.list(&TreeFolder::TOP).await?.itself, source.files.lstat(from).await?);
+    let mut floor = given_since(client, &source.files, to).await?;
+    let parents = parents_as_they_were(&source.files, to, &user, floor).await?;
+    let staging = StagedTree::claim(client, to, DraftKind::Snapshot, &parents, &user).await?;
+    if !is_old_name(&source.files, to, &original).await? {
+        floor = Storage::of(&client.stat(&staging.parent).await?);
+    }
+    let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone(), floor };
+    let inbound = StoredDestination {
+        client: client.clone(),
+        tree,
+        origin,
+        user,
+        possible_commits: 0.into(),
+        progress: progress.clone(),
+    };
+    let stamp = attribute_change(inbound.stamp(&top));
+    let tally = fill(&source, inbound, &staging, Unchanged::SameBytes).await?;
+    // Each request has found the snapshot by its name, so the draft may be a mixture of two.
+    ensure!(named().await? == first_named, "the snapshot was deleted or replaced meanwhile; run this again");
+    staging.publish(stamp).await.map(|()| tally)
 }
 
-/// The folders above `path` that `past` has, from the top down. Their owners and modes may be all that keeps it private.
-async fn parents_as_they_were(past: &Files, path: &FsPath, user: &User) -> Result<Vec<(FsPath, AttributeChange)>> {
+/// The folders above `path` that `past` has, from the top down, each with what makes a new folder like it. Their owners
+/// and modes may be all that keeps it private.
+async fn parents_as_they_were(
+    past: &Files,
+    path: &FsPath,
+    user: &User,
+    floor: Storage,
+) -> Result<Vec<(FsPath, Vec<Op>)>> {
     let mut parents = Vec::new();
     for folder in Vec::from_iter(std::iter::successors(path.parent(), FsPath::parent)).into_iter().rev().skip(1) {
-        let mut stamp = match past.stat(&folder).await {
-            Ok(stat) if stat.kind == Kind::Dir => stamp_by(user, &facts(stat)),
-            Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::Denied) => {
-                return Err(error.into());
-            }
-            Ok(_) | Err(_) => break,
-        };
+        let Some(stat) = if_seen(past.stat(&folder).await)?.filter(|it| it.kind == Kind::Dir) else { break };
+        let mut stamp = stamp_with_storage(user, &facts(stat), floor);
         if !user.superuser {
             // It is to be the user's own, who must be able to put the tree in it.
             stamp.mode |= 0o700;
         }
-        parents.push((folder, attribute_change(stamp)));
+        let set = |(name, value)| Op::ChangeXattr { path: folder.clone(), name, change: XattrChange::Set(value) };
+        let mut step = Vec::from_iter(if_seen(past.xattrs(&folder).await)?.into_iter().flatten().map(set));
+        step.push(Op::SetAttributes { path: folder.clone(), change: attribute_change(stamp) });
+        parents.push((folder, step));
     }
     Ok(parents)
 }
 
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
-    let recursive = original.kind == Kind::Symlink;
-    let change = attribute_change(stamp_by(&client.whoami().await?, &facts(original)));
+    let (recursive, past, user) = (original.kind == Kind::Symlink, client.at(&snapshot), client.whoami().await?);
+    let stamp = if is_old_name(&past, to, &original).await? {
+        let mut floor = given_since(client, &past, to).await?;
+        if let Some((replaced, folder)) = if_seen(client.lstat(to).await)?.zip(to.parent()) {
+            // The name may have been given its folder's number since.
+            floor.copies = floor.copies.max(replaced.copies.min(client.stat(&folder).await?.copies));
+        }
+        stamp_with_storage(&user, &facts(original), floor)
+    } else {
+        stamp_by(&user, &facts(original))
+    };
     client
         .run(vec![
             Op::CloneAt { snapshot, from, to: to.clone(), recursive },
-            Op::SetAttributes { path: to.clone(), change },
+            Op::SetAttributes { path: to.clone(), change: attribute_change(stamp) },
         ])
         .await?;
     Ok(())
@@ -167,8 +205,11 @@ pub async fn export(
     // The snapshot comes after the turn, so that whoever writes last has the newest.
     let _turn =
         ExportTurn::take(local, patience, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
-    let fence = Arc::new(Fence::raise(local).with_context(|| format!("cannot write in {}", local.display()))?);
-    let copying = async {
+    let fence = Arc::new(Fence::raise(&tree, local).with_context(|| format!("cannot write in {}", local.display()))?);
+    let pass = async || {
+        fence.begin_pass()?;
+        progress.set_position(0);
+        progress.set_length(0);
         let source = StoredTree::new(&files.consistent().await?, path.clone());
         let outbound = LocalDestination {
             tree: tree.clone(),
@@ -181,38 +222,33 @@ pub async fn export(
         };
         let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
         let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
-        while outbound.has_met_another.swap(false, Ordering::Relaxed) {
+        while outbound.has_met_another.swap(false, Ordering::Relaxed) && !fence.has_grown() {
             mirror(&source, &outbound, false, unchanged, progress).await?;
         }
         outbound.sync().with_context(|| format!("cannot sync {}", local.display()))?;
         anyhow::Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
     };
-    let copied = copying.await;
+    let mut copied = pass().await;
+    while copied.is_ok() && fence.has_grown() {
+        copied = pass().await;
+    }
     let lowered = fence.lower().with_context(|| format!("cannot finish {}", local.display()));
     copied.and_then(|tally| lowered.map(|()| tally))
 }
 
-async fn stage(
+/// Makes the draft like `source`, but for the stamp of its top.
+async fn fill(
     source: &impl SourceTree,
     inbound: StoredDestination,
-    parents: &[(FsPath, AttributeChange)],
+    staging: &StagedTree,
     unchanged: Unchanged,
-    progress: &ProgressBar,
 ) -> Result<Tally> {
-    let snapshot = inbound.snapshot().await?;
-    let top = source.list(&TreeFolder::TOP).await?.itself;
-    let staging = StagedTree::claim(&inbound.tree.files, &inbound.tree.top, parents, &inbound.user).await?;
-    let tree = StoredTree::new(&inbound.tree.files, staging.draft.clone());
-    let copies_min = tree.files.stat(&tree.top).await?.copies;
-    let inbound = StoredDestination { tree, copies_min, ..inbound };
+    let inbound = StoredDestination { tree: StoredTree::new(&inbound.tree.files, staging.draft.clone()), ..inbound };
     let stopped = || format!("the copy stopped, and its draft stays in {} for the next run", staging.folder);
-    let tally = mirror(source, &inbound, true, unchanged, progress).await.with_context(stopped)?;
+    let tally = mirror(source, &inbound, true, unchanged, &inbound.progress).await.with_context(stopped)?;
     let extras = inbound.extras_of("").await?;
     if !extras.is_empty() {
         inbound.tree.files.run(extras).await.with_context(stopped)?;
     }
-    // Each request has found the snapshot by its name, so the draft may be a mixture of two.
-    ensure!(inbound.snapshot().await? == snapshot, "the snapshot was deleted or replaced meanwhile; run this again");
-    staging.publish(attribute_change(inbound.stamp(&top))).await?;
     Ok(tally)
 }

@@ -16,6 +16,7 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, read
 use crate::accounts::{Database, LocalAccounts};
 use crate::facts::{Facts, FileId};
 use crate::listing::{Entries, Listing};
+use crate::storage::Storage;
 use crate::tree::{SourceTree, TreeFolder, join, split};
 
 const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
@@ -116,7 +117,7 @@ impl LocalTree {
             owner: self.accounts.name(Database::Users, stat.st_uid)?,
             group: self.accounts.name(Database::Groups, stat.st_gid)?,
             target,
-            copies: 0,
+            storage: Storage::default(),
             id: FileId::Local { device: stat.st_dev, inode: stat.st_ino },
             may_have_other_names: stat.st_nlink > 1,
         })

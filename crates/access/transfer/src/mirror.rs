@@ -148,6 +148,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             }
             let Some(more) = running.next().await else { return Ok(()) };
             if more.is_err() {
+                self.comparing.close();
                 // Nobody would know whether a batch that was dropped has committed.
                 while running.next().await.is_some() {}
             }
@@ -187,7 +188,8 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let redoes_all = self.destination.copies_unlisted_attributes();
         let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
-        let has_extra_copies = |it: &&Facts| it.kind == Kind::File && it.copies > copy.copies && !self.is_draft;
+        let has_extra_copies =
+            |it: &&Facts| it.kind == Kind::File && it.storage.copies > copy.storage.copies && !self.is_draft;
         for (name, original) in originals {
             let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
             if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
@@ -202,7 +204,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                 copy.as_ref().filter(|copy| !redoes_all && copy.looks_like(&original) && !differing.contains(&name));
             tasks.extend(self.decide(folder, &name, original, same)?.map(|deed| NameChange {
                 name,
-                copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.copies),
+                copies: copy.as_ref().filter(has_extra_copies).map(|copy| copy.storage.copies),
                 replaces: copy.map(|copy| copy.kind).filter(|_| !matches!(deed, Deed::Restamp(..))),
                 deed,
             }));
@@ -218,13 +220,15 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
             deed: Deed::Remove,
         }));
 
+        let mut needs_stamp = redoes_all || !tasks.is_empty() || !stamp.is_on(copy);
+        if needs_stamp && !self.destination.prepare_to_change(&folder.path).await? {
+            (tasks, needs_stamp) = (Vec::new(), false);
+        }
         if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS && !self.destination.is_anothers(copy) {
             copy.mode |= OWNERS_RIGHTS;
-            let opened =
-                CopyAttributes { mode: copy.mode, mtime_ns: copy.mtime_ns, owner: None, group: None, copies: None };
+            let opened = CopyAttributes::new(copy, false, false);
             self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
         }
-        let needs_stamp = redoes_all || !tasks.is_empty() || !stamp.is_on(copy);
         // The copies may need the room that these take.
         for removals in in_batches(tasks.extract_if(.., |task| matches!(task.deed, Deed::Remove)), |_| 0) {
             self.destination.perform(folder, removals).await?;

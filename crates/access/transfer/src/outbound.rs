@@ -19,7 +19,7 @@ use crate::accounts::Database;
 use crate::compare::have_same_bytes;
 use crate::drafts::{PRIVATE, Unfinished, close_draft, create_draft, draft_name, is_draft_name, remove_draft, sweep};
 use crate::facts::{Facts, FileId};
-use crate::fence::{Fence, TOKEN_NAME};
+use crate::fence::Fence;
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::stored::StoredTree;
@@ -67,7 +67,7 @@ impl DestinationTree for LocalDestination {
 
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>> {
         let files = files.into_iter().map(|file| (file.name, file.copy)).collect();
-        have_same_bytes(&self.tree, &self.source, folder, files).await
+        have_same_bytes(&self.tree, &self.source, folder, files, async |outage| Err(outage.into())).await
     }
 
     fn is_left_over(&self, name: &str, kind: Kind) -> bool {
@@ -76,11 +76,20 @@ impl DestinationTree for LocalDestination {
 
     async fn sweep(&self, folder: String) -> Result<()> {
         let fence = self.fence.clone();
-        self.tree.with(move |tree| fence.check().and_then(|()| sweep(tree, folder))).await
+        self.tree.with(move |tree| fence.check(&folder).and_then(|()| sweep(tree, folder))).await
+    }
+
+    async fn prepare_to_change(&self, folder: &str) -> Result<bool> {
+        let (fence, path) = (self.fence.clone(), folder.to_owned());
+        let extended = self.tree.with(move |_| fence.extend_to(&path)).await;
+        extended.with_context(|| format!("cannot write in {}", self.tree.shown(folder)))?;
+        Ok(!self.fence.has_grown())
     }
 
     async fn perform(&self, folder: &Seen, mut tasks: Vec<NameChange>) -> Result<()> {
-        tasks.retain(|task| !(folder.path.is_empty() && task.name == TOKEN_NAME));
+        tasks.retain(|task| !self.fence.is_own_token(&folder.path, &task.name));
+        // The file may be in a folder that is left for the next pass.
+        tasks.retain(|task| !(matches!(task.deed, Deed::Link(..)) && self.fence.has_grown()));
         self.has_met_another.fetch_or(tasks.iter().any(|task| matches!(task.deed, Deed::Remove)), Ordering::Relaxed);
         let (path, names) = (folder.path.clone(), tasks.iter().map(|task| task.name.clone()).collect());
         let mut drafts = Unfinished { folder: self.tree.with(move |tree| tree.open_folder(&path)).await?, names };
@@ -106,8 +115,8 @@ impl DestinationTree for LocalDestination {
         let fence = self.fence.clone();
         let perform_all = move |tree: &LocalTree| {
             tasks.iter().zip(stamps).try_for_each(|(task, stamp)| {
-                let performed =
-                    perform_one(tree, &fence, &drafts.folder, task, stamp.transpose()?, small_files.remove(&task.name));
+                let (stamp, bytes) = (stamp.transpose()?, small_files.remove(&task.name));
+                let performed = perform_one(tree, &fence, (&path, &drafts.folder), task, stamp, bytes);
                 performed.with_context(|| format!("cannot write {}", tree.shown(&join(&path, &task.name))))
             })?;
             drafts.names.clear();
@@ -119,8 +128,8 @@ impl DestinationTree for LocalDestination {
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
         let fence = self.fence.clone();
         let stamp_all = move |tree: &LocalTree| {
-            fence.check()?;
             folders.iter().try_for_each(|(Seen { path, .. }, stamp)| {
+                fence.check(path)?;
                 let stamped = set_stamp(tree, &tree.open_folder(path)?, ".", Kind::Dir, stamp);
                 stamped.with_context(|| format!("cannot set the attributes of {}", tree.shown(path)))
             })
@@ -153,13 +162,13 @@ impl LocalDestination {
 fn perform_one(
     tree: &LocalTree,
     fence: &Fence,
-    folder: &OwnedFd,
+    (path, folder): (&str, &OwnedFd),
     task: &NameChange,
     stamp: Option<CopyAttributes>,
     bytes: Option<Bytes>,
 ) -> Result<()> {
     let (name, draft) = (task.name.as_str(), draft_name(&task.name));
-    fence.check()?;
+    fence.check(path)?;
     match &task.deed {
         Deed::Remove => return remove_draft(folder, name),
         Deed::Restamp(original, _) => {
@@ -194,7 +203,7 @@ fn perform_one(
             _ => error,
         })?;
     }
-    fence.check()?;
+    fence.check_for_rename(path)?;
     fs::renameat(folder, &draft, folder, name)?;
     if matches!(task.deed, Deed::Link(..)) {
         // Renaming does nothing if both names are of one file already.

@@ -2,27 +2,49 @@
 //!
 //! That folder's name follows from the final one, so a later run finds the draft and goes on with it. Each run first
 //! renames the draft, which fences off any earlier run that is still alive: its paths no longer exist.
+//!
+//! An import and a copy from a snapshot set different attributes, so neither goes on with the other's draft.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use pactfs_client::Files;
 use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
 use pactfs_types::{FsPath, User};
 
 const PRIVATE: u16 = 0o700;
+const DISCARD_BATCH_OPS_MAX: usize = 256;
+
+/// A draft's name tells its kind. All such names are equally long, so a renamed draft's paths stay within the limit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DraftKind {
+    Import,
+    Snapshot,
+}
+
+impl DraftKind {
+    fn of(name: &str) -> Self {
+        if name.starts_with('s') { Self::Snapshot } else { Self::Import }
+    }
+
+    fn new_name(self) -> String {
+        format!("{}{:015x}", if self == Self::Snapshot { 's' } else { '0' }, rand::random::<u64>() >> 4)
+    }
+}
 
 pub struct StagedTree {
     files: Files,
     destination: FsPath,
+    pub parent: FsPath,
     pub folder: FsPath,
     pub draft: FsPath,
 }
 
 impl StagedTree {
-    /// Each of `parents`, from the top down, gets these attributes if it has to be made.
+    /// Each of `parents`, from the top down, is given its step if it has to be made.
     pub async fn claim(
         files: &Files,
         destination: &FsPath,
-        parents: &[(FsPath, AttributeChange)],
+        kind: DraftKind,
+        parents: &[(FsPath, Vec<Op>)],
         user: &User,
     ) -> Result<Self> {
         let destination = destination.clone().without_final_slash();
@@ -34,29 +56,38 @@ impl StagedTree {
         // Release 0.4.0 went by the whole path, but the parent has other paths through links, and may be renamed.
         let by_path = folder_for(destination.as_str())?;
         let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
-        let draft = folder.join(&format!("{:016x}", rand::random::<u64>()))?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |files: Files| {
-            for (path, change) in parents.iter().cloned() {
+            for (path, step) in parents.iter().cloned() {
                 if !files.exists(&path).await? {
-                    let make = Op::Mkdir { path: path.clone(), parents: false, mode: Some(PRIVATE) };
-                    files.run(vec![make, Op::SetAttributes { path, change }]).await?;
+                    let make = Op::Mkdir { path, parents: false, mode: Some(PRIVATE) };
+                    files.run([make].into_iter().chain(step).collect()).await?;
                 }
             }
             files.run(vec![mkdir(&parent, None), mkdir(&folder, Some(PRIVATE))]).await?;
             // Where others may write, they could have taken the name first.
             let stat = files.lstat(&folder).await?;
             if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
-                return Ok(false);
+                return Ok(None);
             }
-            match files.list(&folder, Detail::Names).await?.pop() {
+            let earlier = files.list(&folder, Detail::Names).await?.pop();
+            let found = earlier.as_ref().map_or(kind, |it| DraftKind::of(&it.name));
+            let draft = folder.join(&found.new_name())?;
+            match earlier {
                 Some(earlier) => files.rename(&folder.join(&earlier.name)?, &draft).await?,
                 None => drop(files.run(vec![mkdir(&draft, Some(PRIVATE))]).await?),
             }
-            Ok(true)
+            Ok(Some((draft, found)))
         };
-        ensure!(files.atomically(claim).await?, "{folder} is needed for the draft, but is not yours alone; remove it");
-        Ok(Self { files: files.clone(), destination, folder, draft })
+        loop {
+            let claimed = files.atomically(claim).await?;
+            let (draft, found) = claimed
+                .with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
+            if found == kind {
+                return Ok(Self { files: files.clone(), destination, parent, folder, draft });
+            }
+            discard(files, draft).await.with_context(|| format!("cannot remove the earlier draft in {folder}"))?;
+        }
     }
 
     /// The top gets its attributes only now, since moving a folder takes the right to write to it.
@@ -68,4 +99,35 @@ impl StagedTree {
         ];
         Ok(self.files.run(step).await.map(drop)?)
     }
+}
+
+/// Removes a draft name by name, so that its quota is free at the end. Its folders may have been made read-only.
+async fn discard(files: &Files, draft: FsPath) -> Result<()> {
+    let open = |path: &FsPath| Op::SetAttributes {
+        path: path.clone(),
+        change: AttributeChange { mode: Some(PRIVATE), of_link: true, ..Default::default() },
+    };
+    files.run(vec![open(&draft)]).await?;
+    // A folder comes up again once those that were found in it have gone.
+    let mut folders = vec![draft];
+    while let Some(folder) = folders.last().cloned() {
+        let (page, mut step) = (files.list_page(&folder, None, Detail::Names).await?, Vec::new());
+        let known = folders.len();
+        for entry in page.entries {
+            let path = folder.join(&entry.name)?;
+            if entry.kind == Kind::Dir {
+                step.push(open(&path));
+                folders.push(path);
+            } else {
+                step.push(Op::Remove { path, what: Removal::File });
+            }
+        }
+        if !page.more && folders.len() == known {
+            step.extend(folders.pop().map(|path| Op::Remove { path, what: Removal::EmptyFolder }));
+        }
+        for batch in step.chunks(DISCARD_BATCH_OPS_MAX) {
+            files.run(batch.to_vec()).await?;
+        }
+    }
+    Ok(())
 }

@@ -7,6 +7,7 @@ use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 
 use crate::facts::{Facts, FileId};
 use crate::listing::{Entries, Listing};
+use crate::storage::Storage;
 use crate::tree::{SourceTree, TreeFolder, split};
 
 #[derive(Clone)]
@@ -56,7 +57,7 @@ impl SourceTree for StoredTree {
 }
 
 pub fn facts(
-    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, inode, links, .. }: Stat,
+    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, coding, inode, links, .. }: Stat,
 ) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
     Facts {
@@ -68,7 +69,7 @@ pub fn facts(
         owner,
         group,
         target,
-        copies,
+        storage: Storage { copies, coding },
         id: FileId::Stored(inode),
         may_have_other_names: links != 1,
     }

@@ -1,6 +1,7 @@
 //! The interface between the comparison and the two kinds of tree.
 
 use anyhow::Result;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 
 use crate::facts::{Facts, FileId};
@@ -14,6 +15,7 @@ pub struct CopyAttributes {
     pub owner: Option<String>,
     pub group: Option<String>,
     pub copies: Option<u8>,
+    pub coding: Option<Coding>,
 }
 
 impl CopyAttributes {
@@ -26,6 +28,7 @@ impl CopyAttributes {
             owner: keeps_owner.then(|| original.owner.clone()),
             group: keeps_group.then(|| original.group.clone()),
             copies: None,
+            coding: None,
         }
     }
 
@@ -33,7 +36,8 @@ impl CopyAttributes {
         (self.mode, self.mtime_ns) == (copy.mode, copy.mtime_ns)
             && self.owner.as_ref().is_none_or(|owner| *owner == copy.owner)
             && self.group.as_ref().is_none_or(|group| *group == copy.group)
-            && self.copies.is_none_or(|copies| copies == copy.copies)
+            && self.copies.is_none_or(|copies| copies == copy.storage.copies)
+            && self.coding.is_none_or(|coding| coding == copy.storage.coding)
     }
 }
 
@@ -127,6 +131,10 @@ pub trait DestinationTree {
     /// Removes such files from a whole folder that the original lacks.
     async fn sweep(&self, _folder: String) -> Result<()> {
         Ok(())
+    }
+    /// Whether the folder may be changed now. If not, the caller of the walk must make another.
+    async fn prepare_to_change(&self, _folder: &str) -> Result<bool> {
+        Ok(true)
     }
     /// Each file must appear whole and stamped, or not at all.
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;

@@ -452,9 +452,12 @@ fn folders_from_a_snapshot_keep_their_coding_and_extended_attributes() {
     };
     cluster.sh("pactfs mkdir -p /tree/sub; pactfs set-coding 8+4 /tree; pactfs set-coding 8+4 /tree/sub");
     on_each(r#"setxattr(it, "user.study", b"7")"#);
-    cluster.sh("pactfs snapshot create then; pactfs rm -r /tree; pactfs cp --at then -r /tree /tree");
-    assert_eq!([&cluster.json("stat /tree")["coding"], &cluster.json("stat /tree/sub")["coding"]], ["8+4"; 2]);
-    assert_eq!(on_each(r#"getxattr(it, "user.study")"#), "b'7' b'7'\n");
+    cluster.sh("pactfs snapshot create then");
+    for back in ["/tree", "/tree/sub"] {
+        cluster.sh(&format!("pactfs rm -r /tree; pactfs cp --at then -r {back} {back}"));
+        assert_eq!([&cluster.json("stat /tree")["coding"], &cluster.json("stat /tree/sub")["coding"]], ["8+4"; 2]);
+        assert_eq!(on_each(r#"getxattr(it, "user.study")"#), "b'7' b'7'\n");
+    }
 }
 
 #[test]
@@ -499,5 +502,117 @@ fn an_export_undoes_none_that_another_machine_has_finished_meanwhile() {
             cat one/copy/a/b/f; find one/copy -name '.pactfs*'"
         ));
         assert_eq!(printed, "has taken over\nnewer\n");
+    }
+}
+
+/// Words that run a command as a user whom local modes bind.
+fn unprivileged() -> &'static str {
+    match rustix::process::geteuid().is_root() {
+        true => "setpriv --bounding-set=-dac_override,-dac_read_search,-fowner",
+        false => "",
+    }
+}
+
+#[test]
+fn an_export_that_may_not_write_in_its_top_is_fenced_too() {
+    if !crate::support::can_mount() {
+        return;
+    }
+    let cluster = cluster();
+    cluster.add_user("ada", "lab");
+    for newer in ["", "/a", "/a/b"] {
+        let script = format!("echo newer | pactfs put - /tree/a/b/f; pactfs export /tree{newer} two/copy{newer}");
+        // It is held up with its snapshot taken, and no draft yet that the newer would remove.
+        let beside = midway(&cluster, "read", &script);
+        let printed = cluster.sh(&format!(
+            "pactfs mkdir -p /copy; pactfs chown ada /copy; admin=$PACTFS_CLUSTER; export PACTFS_CLUSTER=$PWD/ada.toml
+            mkdir -p one two; pactfs mount one >&2 & pactfs mount two >&2 & trap 'kill $(jobs -p); wait' EXIT
+            until mountpoint -q one && mountpoint -q two; do sleep 0.05; done
+            pactfs put large /tree/a/same; echo first | pactfs put - /tree/a/b/f; pactfs export /tree one/copy >&2
+            echo older | pactfs put - /tree/a/b/f; pactfs --cluster $admin chown admin /copy
+            {beside} pactfs export /tree one/copy &> said || grep -q 'has taken over' said
+            cat one/copy/a/b/f; echo last | pactfs put - /tree/a/b/f; pactfs export /tree one/copy >&2
+            cat one/copy/a/b/f; find one/copy -name '.pactfs*'"
+        ));
+        assert_eq!(printed, "newer\nlast\n");
+    }
+}
+
+#[test]
+fn an_export_stops_one_above_it_whose_top_is_read_only_and_fails_if_it_cannot() {
+    let (cluster, plain, token) = (Cluster::new(), unprivileged(), "copy/.pactfs-draft-0000000000000000");
+    let export = format!("{plain} pactfs export /tree copy/a");
+    let left = cluster.sh(&format!(
+        "echo x | pactfs put - /tree/f; mkdir -p copy/a; touch {token}; chmod 555 copy; {export} >&2
+        ls -A copy; stat -c %a copy; chmod 755 copy"
+    ));
+    assert_eq!(left, "a\n555\n");
+    if rustix::process::geteuid().is_root() {
+        cluster.try_sh(&format!("touch {token}; chown daemon copy; {export}")).failed(1, "could undo this one");
+        cluster.sh(&format!("chown daemon {token}; {export}"));
+    }
+}
+
+fn storage_of(cluster: &Cluster, paths: &[&str]) -> String {
+    let one = |path| {
+        let stat = cluster.json(&format!("stat {path}"));
+        format!("{}/{}", stat["copies"], stat["coding"].as_str().unwrap_or("none"))
+    };
+    Vec::from_iter(paths.iter().map(one)).join(" ")
+}
+
+#[test]
+fn what_comes_back_under_its_old_name_has_its_old_copies_and_coding() {
+    let (cluster, paths) = (Cluster::new(), ["/archive", "/archive/hot", "/archive/hot/f"]);
+    cluster.put("/archive/hot/f", &random_bytes(100_000));
+    cluster.sh("pactfs set-coding 8+4 /archive; pactfs set-copies 4 /archive
+        pactfs set-copies 2 /archive/hot; pactfs set-copies 2 /archive/hot/f; pactfs snapshot create monday");
+    for (removed, back) in [("/archive/hot", "/archive/hot"), ("/archive", "/archive/hot"), ("/archive", "/archive")] {
+        cluster.sh(&format!("pactfs rm -r {removed}; pactfs cp --at monday -r {back} {back}/"));
+        assert_eq!(storage_of(&cluster, &paths), "4/8+4 2/none 2/none");
+    }
+    cluster.sh("pactfs set-coding 8+4 /archive/hot; pactfs set-copies 3 /archive/hot; pactfs snapshot create tuesday");
+    let file_back = "pactfs cp --at tuesday /archive/hot/f /archive/hot/f";
+    for (since, expected) in [
+        ("true", "2/none"),
+        ("pactfs rm /archive/hot/f", "2/none"),
+        ("pactfs set-copies 3 /archive/hot/f", "3/none"),
+        ("pactfs rm /archive/hot/f; pactfs set-copies 4 /archive/hot", "4/none"),
+    ] {
+        cluster.sh(&format!("{since}; {file_back}"));
+        assert_eq!(storage_of(&cluster, &paths[2..]), expected, "{since}");
+    }
+    cluster.sh("pactfs cp --at monday -r /archive/hot /archive/other; pactfs fsck");
+    assert_eq!(storage_of(&cluster, &["/archive/other", "/archive/other/f"]), "4/8+4 4/8+4");
+    cluster.sh("pactfs rm -r /archive; pactfs set-copies 4 /; pactfs set-coding 8+4 /
+        pactfs cp --at monday -r /archive/hot /archive/hot");
+    assert_eq!(storage_of(&cluster, &paths), "4/8+4 4/8+4 4/8+4");
+}
+
+#[test]
+fn an_import_takes_nothing_from_the_draft_of_a_copy_from_a_snapshot() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    let printed = cluster.sh("mkdir -p tree/below/deep; : > tree/below/deep/last; : > tree/empty; touch tree/below/{1..300}
+        pactfs import tree /data >&2; pactfs set-coding 8+4 -r /data >&2; pactfs snapshot create monday >&2
+        pactfs quota set --user ada --files 305 >&2; if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
+        draft=$(dirname /$(pactfs ls -R / | grep 'draft.*/empty')); pactfs chmod 500 $draft/below; pactfs chmod 500 $draft
+        pactfs quota set --user ada --files 306 >&2; pactfs --cluster ada.toml import tree /copy >&2; pactfs ls /");
+    assert_eq!(printed, "copy\ndata\n");
+    assert_eq!(storage_of(&cluster, &["/copy", "/copy/below", "/copy/empty"]), "3/none 3/none 3/none");
+}
+
+#[test]
+fn a_second_pass_does_not_wait_out_an_outage_for_each_file() {
+    let cluster = Cluster::new();
+    // Sixteen are compared at once, so waiting for each would take 125 timeouts.
+    cluster.sh(r#"head -c 10 /dev/urandom | pactfs put - /tree/0; pactfs truncate --size 5MiB /tree/0
+        (echo '{"op":"begin","txn":"a"}'; printf '{"op":"clone","txn":"a","from":"/tree/0","to":"/tree/%s"}\n' {1..2000}
+            echo '{"op":"commit","txn":"a"}') | pactfs batch; pactfs stat /tree/2000
+        pactfs get /tree/0 first; mkdir tree; cd tree; truncate --size 5MiB {0..2000}; touch -r ../first *"#);
+    let datanodes = cluster.ps().into_iter().map(|node| node.name).filter(|name| name.starts_with("dn"));
+    datanodes.for_each(|name| cluster.kill(&name).unwrap());
+    for command in ["export /tree tree", "import tree /tree"] {
+        cluster.try_sh(&format!("timeout 100 pactfs --timeout 2s {command}")).failed(1, "can be reached");
     }
 }
