@@ -11,7 +11,7 @@ use crate::scratch::Scratch;
 use crate::stored::catalog::{Catalog, POINTS, PointTables, manifest_name};
 use crate::stored::objects::{Blob, PACKS, PackId, PointId, Target, decode};
 use crate::stored::rows::{CountedPiece, SavedName, SavedSpan, offset_in};
-use crate::stored::store::{Damaged, LABEL, Patience, Store, is_full};
+use crate::stored::store::{Damaged, Patience, is_full};
 use crate::stored::table::TablePage;
 use crate::tasks::run_all;
 
@@ -117,16 +117,14 @@ pub async fn needed_packs(target: &Target, tables: PointTables) -> Result<HashSe
 
 /// The same, but it reads all that the tables need. A wrong sum is damage too, and so is a pack that stays unreadable.
 pub async fn verified_packs(target: &Target, tables: PointTables) -> Result<HashSet<PackId>> {
-    let hasty = Target { store: Store::open(target.store.address.clone(), DRAFT_PATIENCE).await?, ..target.clone() };
-    loop {
-        let mut marker = Marker::default();
-        let Err(error) = marker.mark(&hasty, tables, Some(&Scratch::new()?)).await else { return Ok(marker.packs) };
-        if matches!(hasty.store.get(LABEL).await, Ok(Some(_))) {
-            return Err(target.store.damaged("its draft", &format!("cannot be verified: {error:#}")));
-        }
-        // The whole target is out of reach, which says nothing of the draft. This waits for it.
-        ensure!(target.store.get(LABEL).await?.is_some(), "{} has lost its {LABEL}", target.store.address);
-    }
+    let mut marker = Marker::default();
+    marker.mark(&judging(target).await?, tables, Some(&Scratch::new()?)).await?;
+    Ok(marker.packs)
+}
+
+/// The same target, in which an object that stays unreadable is [`Damaged`].
+pub async fn judging(target: &Target) -> Result<Target> {
+    Ok(Target { store: target.store.judging_after(DRAFT_PATIENCE).await?, ..target.clone() })
 }
 
 pub async fn stored_packs(target: &Target, runs: impl IntoIterator<Item = PointId>) -> Result<HashSet<PackId>> {

@@ -21,6 +21,7 @@ use crate::stored::catalog::Point;
 use crate::stored::cipher::BackupKey;
 use crate::stored::objects::{PointId, Target};
 use crate::stored::store::{Damaged, LABEL, Store, TargetAddress};
+use crate::upkeep::judging;
 
 /// How often a run begins again because another has dismissed it.
 const RESTARTS_MAX: usize = 20;
@@ -123,7 +124,7 @@ impl Backup {
     async fn newest_own_point(&self, target: &Target) -> Result<Option<Point>> {
         let (own, points) = (witnesses(&self.client, target).await?, target.catalog().await?.points);
         let Some(newest) = points.into_iter().rfind(|point| own.contains(point)) else { return Ok(None) };
-        match target.manifest(newest).await {
+        match judging(target).await?.manifest(newest).await {
             Err(error) if error.is::<Damaged>() => Ok(None),
             point => point.map(Some),
         }

@@ -138,7 +138,10 @@ impl Run<'_> {
             _ => needed_packs(target, draft.map(|it| it.tables).unwrap_or_default()).await,
         };
         let (draft, needed) = match needed {
-            Err(error) if error.is::<Damaged>() => (None, HashSet::new()),
+            Err(error) if error.is::<Damaged>() => {
+                warn(&format!("what an earlier run has sent cannot be used, and is sent again: {error:#}"));
+                (None, HashSet::new())
+            }
             needed => (draft, needed?),
         };
         let enter = |it: &mut Catalog| {

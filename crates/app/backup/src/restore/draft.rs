@@ -19,6 +19,8 @@ pub struct Note {
     /// A hash of all that decides the stages.
     pub plan: String,
     pub stage: u64,
+    /// How many operations of the next stage have committed.
+    pub done: usize,
     /// The point, if it was taken for being the newest.
     pub newest: Option<PointId>,
 }
@@ -27,11 +29,13 @@ impl Note {
     pub fn parse(note: &[u8]) -> Option<Self> {
         let mut words = str::from_utf8(note).ok()?.split(' ');
         let (plan, stage) = (words.next()?.to_owned(), words.next()?.parse().ok()?);
-        Some(Self { plan, stage, newest: words.next()?.parse().ok() })
+        let newest = words.next()?.parse().ok();
+        Some(Self { plan, stage, newest, done: words.next().map_or(Ok(0), str::parse).ok()? })
     }
 
     fn to_bytes(&self) -> Bytes {
-        format!("{} {} {}", self.plan, self.stage, self.newest.map_or("-".to_owned(), |it| it.to_string())).into()
+        let Self { plan, stage, done, newest } = self;
+        format!("{plan} {stage} {} {done}", newest.map_or("-".to_owned(), |it| it.to_string())).into()
     }
 }
 
@@ -61,44 +65,61 @@ impl<'c> Draft<'c> {
             if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
                 return Ok(None);
             }
-            let stage =
-                Note::parse(&txn.read_note(&folder).await?).filter(|it| it.plan == note.plan).map(|it| it.stage);
+            let stage = Note::parse(&txn.read_note(&folder).await?)
+                .filter(|it| it.plan == note.plan)
+                .map(|it| (it.stage, it.done));
             let earlier = txn.list(&folder, Detail::Names).await?.pop().map(|it| folder.join(&it.name)).transpose()?;
-            let stage = match (earlier, stage) {
+            let (stage, done) = match (earlier, stage) {
                 (Some(earlier), Some(stage)) => txn.rename(&earlier, &top).await.map(|()| stage)?,
-                (Some(earlier), None) => txn.remove_tree(&earlier).await.map(|()| 0)?,
-                (None, _) => 0,
+                (Some(earlier), None) => txn.remove_tree(&earlier).await.map(|()| (0, 0))?,
+                (None, _) => (0, 0),
             };
-            txn.write_note(&folder, Note { stage, ..note.clone() }.to_bytes()).await?;
-            Ok(Some(stage))
+            txn.write_note(&folder, Note { stage, done, ..note.clone() }.to_bytes()).await?;
+            Ok(Some((stage, done)))
         };
         let stage = client.transact(claim).await?;
-        let stage =
+        let (stage, done) =
             stage.with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
-        Ok(Self { client, folder, top, note: Note { stage, ..note } })
+        Ok(Self { client, folder, top, note: Note { stage, done, ..note } })
     }
 
-    /// Commits the operations that lead to `stage`, unless an earlier run has.
+    /// Commits the operations that lead to `stage`, unless an earlier run has. What they weigh depends on the cluster's
+    /// block size and on the paths, so a transaction that is refused is halved.
     pub async fn reach(&mut self, stage: u64, ops: &[Op], linked_symlinks: &[(FsPath, FsPath)]) -> Result<()> {
-        if self.note.stage < stage {
-            let next = Note { stage, ..self.note.clone() };
+        let all = ops.len() + linked_symlinks.len();
+        let mut at_once = all;
+        while self.note.stage < stage {
+            let part = self.note.done..all.min(self.note.done + at_once);
+            let next = match part.end == all {
+                true => Note { stage, done: 0, ..self.note.clone() },
+                false => Note { done: part.end, ..self.note.clone() },
+            };
             let advance = async |txn: Transaction| {
                 if txn.read_note(&self.folder).await? != self.note.to_bytes() {
                     return Err(pactfs_types::Error::exists("another restore to the same name has taken over"));
                 }
-                run_in_parts(&txn, ops).await?;
-                for (link, path) in linked_symlinks {
+                let [first, end] = [part.start, part.end].map(|nth| nth.min(ops.len()));
+                run_in_parts(&txn, &ops[first..end]).await?;
+                for (link, path) in &linked_symlinks[part.start - first..part.end - end] {
                     // A link that is expected is not followed.
                     let expect = Op::Expect { path: link.clone(), inode: txn.lstat(link).await?.inode };
                     txn.run(vec![expect, Op::Link { target: link.clone(), path: path.clone() }]).await?;
                 }
                 txn.write_note(&self.folder, next.to_bytes()).await
             };
-            self.client.transact(advance).await?;
-            self.note = next;
+            match self.client.transact(advance).await {
+                Ok(()) => self.note = next,
+                Err(error) if part.len() > 1 && is_too_large(&error) => at_once = part.len() / 2,
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(())
     }
+}
+
+/// No kind of error says just this.
+fn is_too_large(error: &pactfs_types::Error) -> bool {
+    ["MiB of metadata", "too many operations"].iter().any(|words| error.message.contains(words))
 }
 
 pub async fn run_in_parts(txn: &Transaction, ops: &[Op]) -> pactfs_types::Result<()> {

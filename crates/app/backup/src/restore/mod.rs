@@ -18,7 +18,7 @@ use pactfs_types::{Error, ErrorKind, FsPath};
 
 use self::draft::{Draft, Note, PRIVATE, draft_folder, run_in_parts};
 use self::plan::{Planner, ROUND_FILE_BYTES, ROUND_ROW_BYTES, set_attributes, set_xattrs};
-use self::shared_root::takes_saved_attributes;
+use self::shared_root::{admits_more_than, check_admits_no_more, is_root_empty, takes_saved_attributes};
 use crate::stored::catalog::Point;
 use crate::stored::objects::{PointId, Target, decode};
 use crate::stored::rows::{SavedName, name_and_spans, name_key, path_in, tree_at};
@@ -92,7 +92,7 @@ pub async fn restore(
     if from == to {
         make_parents(client, target, point, to).await?;
     }
-    let note = Note { plan: plan(point.id), stage: 0, newest: named.is_none().then_some(point.id) };
+    let note = Note { plan: plan(point.id), stage: 0, done: 0, newest: named.is_none().then_some(point.id) };
     let mut draft = Draft::claim(client, to, note).await?;
     let is_wanted = move |(key, _): &Row| ready(old_draft.as_ref().is_none_or(|keys| !keys.contains(key)));
     let rows = names.scan(target, tree_at(&top)).await?.try_filter(is_wanted).boxed();
@@ -146,13 +146,20 @@ async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<Sav
 }
 
 /// Makes the missing folders above `path` as they were, since their owners and modes may be all that keeps it private.
+/// An empty root counts as missing if it is too open. It fails if any other that stands in for one is.
 async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<()> {
-    let mut missing = Vec::new();
+    let (mut missing, mut of_root) = (Vec::new(), Vec::new());
     for folder in std::iter::successors(path.parent(), FsPath::parent) {
-        if client.exists(&folder).await? {
-            break;
-        }
         let SavedName { stat, xattrs } = saved_name(target, point, &folder).await?;
+        if client.exists(&folder).await? {
+            if folder.is_root() && admits_more_than(client, &folder, &stat).await? && is_root_empty(client).await? {
+                of_root.extend(set_xattrs(&folder, xattrs).chain([set_attributes(folder.clone(), stat)]));
+            } else if folder.is_root() || client.stat(&folder).await?.inode != stat.inode {
+                // Any other is the very folder that was saved, so its owner has chosen whatever has changed.
+                check_admits_no_more(client, &folder, &folder, &stat).await?;
+            }
+            continue;
+        }
         let has_quota = point.folder_quotas.iter().any(|(path, _)| path == folder.as_str());
         let mut sets =
             Vec::from_iter(has_quota.then(|| Op::WriteNote { path: folder.clone(), note: AWAITS_QUOTA.into() }));
@@ -160,7 +167,7 @@ async fn make_parents(client: &Client, target: &Target, point: &Point, path: &Fs
         missing.push((folder, sets));
     }
     let make = async |txn: Transaction| {
-        let mut sets = Vec::new();
+        let mut sets = of_root.clone();
         for (folder, its_sets) in missing.iter().rev() {
             // Another restore may have made it meanwhile.
             if !txn.exists(folder).await? {

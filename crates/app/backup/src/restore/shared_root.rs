@@ -1,4 +1,4 @@
-//! Restoring into a root that keeps its own attributes. The saved folder's mode may be all that kept its files private.
+//! Restoring into or below a folder, such as the root, that keeps its own attributes. The saved folder's mode may be all that kept its files private.
 
 use anyhow::{Result, ensure};
 use pactfs_client::Client;
@@ -12,20 +12,35 @@ const READ_AND_SEARCH: u16 = 0o5;
 
 /// Whether the root is to get the attributes of `saved`. It fails if not, and the root is the more open of the two.
 pub async fn takes_saved_attributes(client: &Client, from: &FsPath, saved: &SavedStat) -> Result<bool> {
-    let root = FsPath::root();
-    let (draft, names) = (draft_folder(&root)?, client.list_page(&root, None, Detail::Names).await?.entries);
-    if from.is_root() && names.iter().all(|it| Some(it.name.as_str()) == draft.name()) {
+    if from.is_root() && is_root_empty(client).await? {
         return Ok(true);
     }
-    let now = client.stat(&root).await?;
-    let has_new_owner = now.owner != saved.owner && now.owner != client.whoami().await?.name;
+    check_admits_no_more(client, &FsPath::root(), from, saved).await.map(|()| false)
+}
+
+/// But for the draft of a restore into it.
+pub async fn is_root_empty(client: &Client) -> Result<bool> {
+    let root = FsPath::root();
+    let (draft, names) = (draft_folder(&root)?, client.list_page(&root, None, Detail::Names).await?.entries);
+    Ok(names.iter().all(|it| Some(it.name.as_str()) == draft.name()))
+}
+
+pub async fn check_admits_no_more(client: &Client, folder: &FsPath, from: &FsPath, saved: &SavedStat) -> Result<()> {
     let SavedStat { owner, group, mode, .. } = saved;
     ensure!(
-        !admits_more(now.mode, *mode, has_new_owner, now.group != *group),
-        "/ lets in users whom the point's {from} kept out. Restore to a new name, or first run \
-         `pactfs chown {owner}:{group} /` and `pactfs chmod {mode:o} /`"
+        !admits_more_than(client, folder, saved).await?,
+        "{folder} lets in users whom the point's {from} kept out. Restore to a new name, or first run \
+         `pactfs chown {owner}:{group} {folder}` and `pactfs chmod {mode:o} {folder}`"
     );
-    Ok(false)
+    Ok(())
+}
+
+pub async fn admits_more_than(client: &Client, folder: &FsPath, saved: &SavedStat) -> Result<bool> {
+    let now = client.stat(folder).await?;
+    let has_new_owner = now.owner != saved.owner && now.owner != client.whoami().await?.name;
+    let lets_all_remove = |mode: u16| mode & 0o1003 == 0o003;
+    Ok(admits_more(now.mode, saved.mode, has_new_owner, now.group != saved.group)
+        || (lets_all_remove(now.mode) && !lets_all_remove(saved.mode)))
 }
 
 fn admits_more(present: u16, saved: u16, has_new_owner: bool, has_new_group: bool) -> bool {

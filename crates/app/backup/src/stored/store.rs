@@ -37,7 +37,7 @@ const SET_GROUP_ID: u32 = 0o2000;
 /// How long a request may go on.
 #[derive(Clone, Copy)]
 pub struct Patience {
-    /// It is tried again until this has passed.
+    /// It is tried again until it has waited this long. Time in which the target was sending does not count.
     pub failing: Duration,
     /// It is given up once the target has sent nothing for this long.
     pub silent: Duration,
@@ -114,6 +114,10 @@ pub struct Store {
     top: Path,
     patience: Patience,
     last_heard: Mutex<Instant>,
+    /// When part of a download last came.
+    last_moved: Mutex<Instant>,
+    /// If it is set, an object that stays unreadable while the rest of the target answers is [`Damaged`].
+    judges_after: Option<Patience>,
     requests: Semaphore,
 }
 
@@ -126,6 +130,21 @@ pub struct Children {
 
 impl Store {
     pub async fn open(address: TargetAddress, patience: Patience) -> Result<Arc<Self>> {
+        Self::open_with(address, patience, None).await
+    }
+
+    /// The same target, for a reader that would rather give an object up than wait for it without end.
+    pub async fn judging_after(&self, patience: Patience) -> Result<Arc<Self>> {
+        let mut store = Self::open_with(self.address.clone(), self.patience, Some(patience)).await?;
+        Arc::get_mut(&mut store).expect("it is new").trouble = self.trouble.clone();
+        Ok(store)
+    }
+
+    async fn open_with(
+        address: TargetAddress,
+        patience: Patience,
+        judges_after: Option<Patience>,
+    ) -> Result<Arc<Self>> {
         let (objects, top): (Box<dyn ObjectStore>, _) = match &address {
             TargetAddress::Folder(folder) => {
                 let folder = folder.clone();
@@ -160,31 +179,58 @@ impl Store {
             top,
             patience,
             last_heard: Mutex::new(Instant::now()),
+            last_moved: Mutex::new(Instant::now()),
+            judges_after,
             requests,
         }))
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path(name);
-        self.persist(|| async { if_found(self.fetch(&path, None).await) }).await
+        self.read(name, || async { if_found(self.fetch(&path, None).await) }).await
     }
 
     /// Gives fewer bytes if the object ends early.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let path = self.path(name);
-        self.persist(|| async {
+        let request = || async {
             match if_found(self.fetch(&path, Some(range.clone())).await) {
                 Err(_) if self.objects.head(&path).await?.size < range.end => Ok(Some(Bytes::new())),
                 read => read,
             }
-        })
-        .await
+        };
+        self.read(name, request).await
+    }
+
+    async fn read<T, F: Future<Output = Result<T, Error>>>(&self, name: &str, request: impl Fn() -> F) -> Result<T> {
+        let Some(patience) = self.judges_after else { return self.persist(request).await };
+        // One failure may be an outage that has just ended. So it must fail again, with the label readable before and after.
+        let mut was_label_read = false;
+        loop {
+            let error = match self.persist_for(patience, &request).await {
+                Ok(read) => return Ok(read),
+                Err(error) => error,
+            };
+            let label = self.path(LABEL);
+            let is_label_read = self
+                .persist_for(Patience { failing: Duration::ZERO, ..patience }, || self.fetch(&label, None))
+                .await
+                .is_ok();
+            if !is_label_read {
+                let waited_for = self.persist(|| async { if_found(self.fetch(&label, None).await) }).await?;
+                ensure!(waited_for.is_some(), "{} has lost its {LABEL}", self.address);
+            } else if was_label_read && !is_busy(&error) {
+                return Err(self.damaged(name, &format!("stays unreadable: {error:#}")));
+            }
+            was_label_read = is_label_read;
+        }
     }
 
     async fn fetch(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes, Error> {
         let found = self.objects.get_opts(path, GetOptions::new().with_range(range)).await?;
         let GetResultPayload::Stream(parts) = found.payload else { return found.bytes().await };
-        let parts: Vec<Bytes> = parts.inspect_ok(|_| *self.last_heard.lock() = Instant::now()).try_collect().await?;
+        let note = |_: &Bytes| [&self.last_heard, &self.last_moved].iter().for_each(|it| *it.lock() = Instant::now());
+        let parts: Vec<Bytes> = parts.inspect_ok(note).try_collect().await?;
         Ok(parts.concat().into())
     }
 
@@ -295,8 +341,10 @@ impl Store {
         let path = self.path(prefix);
         let found = self.persist(|| self.objects.list_with_delimiter(Some(&path))).await?;
         let name = |path: &Path| path.filename().map(str::to_owned);
+        // Consoles make a folder as an empty object that is named like it.
+        let objects = found.objects.iter().filter(|object| object.location != path);
         Ok(Children {
-            objects: found.objects.iter().filter_map(|object| name(&object.location)).collect(),
+            objects: objects.filter_map(|object| name(&object.location)).collect(),
             folders: found.common_prefixes.iter().filter_map(name).collect(),
         })
     }
@@ -329,35 +377,43 @@ impl Store {
     }
 
     async fn persist<T, F: Future<Output = Result<T, Error>>>(&self, request: impl Fn() -> F) -> Result<T> {
+        self.persist_for(self.patience, request).await
+    }
+
+    async fn persist_for<T, F>(&self, patience: Patience, request: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
         let _turn = self.requests.acquire().await?;
-        let (began, mut pause, mut has_waited) = (Instant::now(), Duration::from_millis(100), false);
+        let (mut waited, mut pause, mut has_waited) = (Duration::ZERO, Duration::from_millis(100), false);
         loop {
             let (mut answer, sent) = (std::pin::pin!(request()), Instant::now());
             let silence = || sent.max(*self.last_heard.lock()).elapsed();
             let answer = loop {
-                let wait = SLOW.min(self.patience.silent.saturating_sub(silence()));
+                let wait = SLOW.min(patience.silent.saturating_sub(silence()));
                 if let Ok(answer) = tokio::time::timeout(wait, &mut answer).await {
                     break answer;
                 }
-                ensure!(silence() < self.patience.silent, silent(&self.address, self.patience));
+                ensure!(silence() < patience.silent, silent(&self.address, patience));
                 if sent.elapsed() >= SLOW {
                     self.trouble.send_replace(Some("the target is slow to answer".to_owned()));
                     has_waited = true;
                 }
             };
             *self.last_heard.lock() = Instant::now();
+            waited += sent.max(*self.last_moved.lock()).elapsed();
             match answer {
                 Ok(value) => {
                     self.trouble.send_if_modified(|trouble| has_waited && trouble.take().is_some());
                     return Ok(value);
                 }
-                Err(error) if may_pass(&error) && began.elapsed() < self.patience.failing => {
+                Err(error) if may_pass(&error) && waited < patience.failing => {
                     self.trouble.send_replace(Some(format!("waiting for the target: {error}")));
                 }
                 Err(error) => bail!("cannot use {}: {error}", self.address),
             }
             tokio::time::sleep(pause).await;
-            (pause, has_waited) = (PAUSE_MAX.min(pause * 2), true);
+            (waited, pause, has_waited) = (waited + pause, PAUSE_MAX.min(pause * 2), true);
         }
     }
 
@@ -395,6 +451,11 @@ pub fn is_full(error: &anyhow::Error) -> bool {
     words.iter().any(|words| error.to_string().contains(words))
 }
 
+/// Whether the server has asked for patience, which says nothing of the object.
+fn is_busy(error: &anyhow::Error) -> bool {
+    ["503 Service Unavailable", "429 Too Many Requests"].iter().any(|words| error.to_string().contains(words))
+}
+
 /// The library sorts a listing's errors into no kinds, so those are known by S3's codes.
 fn may_pass(error: &Error) -> bool {
     let lasting = ["NoSuchBucket", "AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "Permission denied"];
@@ -409,5 +470,87 @@ fn if_found<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::NotFound { .. }) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const HASTY: Patience = Patience { failing: Duration::from_millis(50), silent: Duration::MAX };
+    const HEAD: &str = "HTTP/1.1 206 OK\r\nConnection: close\r\nContent-Length: 99\r\nContent-Range: bytes 0-98/99\r\n\
+                        ETag: e\r\nLast-Modified: Sat, 09 Jan 2027 00:00:00 GMT\r\n\r\n";
+
+    /// A bucket whose server has `answer` reply to each GET, given its first line. Every object has 99 bytes.
+    async fn bucket(patience: Patience, mut answer: impl FnMut(&str, &mut TcpStream) + Send + 'static) -> Arc<Store> {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in server.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                match Vec::from_iter(lines.take_while(|line| !line.is_empty())).first() {
+                    Some(request) if request.starts_with("GET") => answer(request, &mut stream),
+                    _ => _ = stream.write_all(HEAD.as_bytes()),
+                }
+            }
+        });
+        let variables = [("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b"), ("AWS_ENDPOINT_URL", &url)];
+        let address = TargetAddress::parse("s3://vault", variables.map(|(name, value)| (name.into(), value.into())));
+        Store::open(address.unwrap(), patience).await.unwrap()
+    }
+
+    fn serve(stream: &mut TcpStream, failure: Option<&str>) {
+        _ = match failure {
+            Some(status) => write!(stream, "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"),
+            None => write!(stream, "{HEAD}{:99}", ""),
+        };
+    }
+
+    #[tokio::test]
+    async fn a_download_that_is_reset_after_longer_than_the_timeout_is_tried_again() {
+        let mut is_first = true;
+        let store = bucket(Patience { failing: Duration::from_secs(3), ..HASTY }, move |_, stream| {
+            if !std::mem::take(&mut is_first) {
+                return serve(stream, None);
+            }
+            _ = stream.write_all(HEAD.as_bytes());
+            for _ in 0..40 {
+                std::thread::sleep(Duration::from_millis(100));
+                _ = stream.write_all(b" ");
+            }
+        });
+        assert_eq!(store.await.get_range("pack", 0..99).await.unwrap().unwrap().len(), 99);
+    }
+
+    #[tokio::test]
+    async fn the_marker_of_a_folder_is_not_in_it() {
+        let store = bucket(HASTY, |_, stream| {
+            let object = |key| {
+                format!(
+                    "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2027-01-09T00:00:00Z</LastModified></Contents>"
+                )
+            };
+            let page = format!("<ListBucketResult>{}{}</ListBucketResult>", object("top/"), object("top/file"));
+            _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{page}", page.len());
+        });
+        assert_eq!(store.await.list("top").await.unwrap().objects, ["file"]);
+    }
+
+    #[tokio::test]
+    async fn an_object_is_given_up_only_if_it_goes_on_failing_after_the_label_was_read() {
+        let (broken, busy) = ("500 Internal Server Error", "503 Service Unavailable");
+        for (status, labels_until_mended, is_damaged) in [(broken, 1, false), (broken, 9, true), (busy, 3, false)] {
+            let mut labels = 0;
+            let store = bucket(Duration::MAX.into(), move |request, stream| {
+                let is_label = request.contains(LABEL);
+                labels += u32::from(is_label);
+                serve(stream, (!is_label && labels < labels_until_mended).then_some(status));
+            });
+            let read = store.await.judging_after(HASTY).await.unwrap().get_range("pack", 0..99).await;
+            assert_eq!(read.map(drop).map_err(|it| it.is::<Damaged>()), if is_damaged { Err(true) } else { Ok(()) });
+        }
     }
 }

@@ -241,3 +241,34 @@ fn a_restore_neither_closes_a_root_in_use_nor_opens_a_folder_into_it() {
         pactfs backup restore vault");
     assert_eq!(cluster.sh("pactfs --cluster ada.toml cat /live"), "live\n");
 }
+
+#[test]
+fn a_tree_is_restored_below_no_folder_that_is_more_open_than_it_was() {
+    let (lost, new) = (Cluster::new(), Cluster::new());
+    lost.sh(
+        "for path in /proj/a/f /proj/b/f /other/f; do echo names | pactfs put - $path; done; pactfs chmod 700 /proj
+        pactfs chown admin:lab /; pactfs chmod 750 /; pactfs backup create vault
+        pactfs rm -r /proj/a; pactfs chmod 755 /proj; pactfs backup restore vault /proj/a",
+    );
+    new.add_user("eve", "guests");
+    let restore = format!("pactfs backup restore {}/vault", lost.scratch().display());
+    new.sh(&format!("{restore} /other"));
+    new.try_sh("pactfs --cluster eve.toml cat /other/f").failed(1, "eve");
+    new.try_sh(&format!("pactfs mkdir /proj; {restore} /proj/a")).failed(1, "pactfs chmod 700 /proj");
+    new.try_sh(&format!("pactfs rm -r /proj; pactfs chmod 755 /; {restore} /proj/a")).failed(1, "pactfs chmod 750 /");
+    lost.try_sh(
+        "pactfs chmod 755 /; pactfs backup create vault; pactfs rm -r /other; pactfs chmod 777 /
+        pactfs backup restore vault /other",
+    )
+    .failed(1, "pactfs chmod 755 /");
+}
+
+#[test]
+fn a_round_that_is_too_large_for_one_transaction_is_restored_in_several() {
+    let cluster = Cluster::new();
+    cluster.sh(r#"deep=t/a$(printf '/%0249d' {1..15}); mkdir -p $deep t/z; echo ACGT > $deep/f; ln -s f $deep/soft; ln -P $deep/soft t/z
+        python3 -c "import os; [os.link('$deep/f', f't/z/{n}') for n in range(25000)]"
+        pactfs import t /t; pactfs backup create vault; pactfs backup restore vault /t /again"#);
+    assert_eq!([&cluster.json("stat /again/z/24999")["links"]], [25_001]);
+    assert_eq!(cluster.sh("pactfs ls /again/z | wc -l"), "25001\n");
+}

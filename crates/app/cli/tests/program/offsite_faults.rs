@@ -243,3 +243,9 @@ fn targets_with_one_address_on_two_machines_are_watched_apart() {
         blake3::hash(address.as_os_str().as_encoded_bytes()).to_hex()
     ));
 }
+
+#[test]
+fn a_run_afresh_does_not_wait_for_an_unreadable_manifest() {
+    Cluster::new().sh("pactfs backup create vault; m=$(echo $PWD/vault/points/*); rm $m; ln -s $m $m
+        timeout 100 pactfs backup create vault --afresh");
+}
