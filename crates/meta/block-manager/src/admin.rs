@@ -13,7 +13,7 @@ use crate::forgetting::Forgetter;
 use crate::fsck::Checker;
 use crate::maintenance::Maintainer;
 use crate::rebalance::Rebalancer;
-use crate::registry::{Presence, Registry};
+use crate::registry::{DatanodeTable, Presence, Registry};
 use crate::reports::LOCATION_BYTES_MAX;
 use crate::rollback::RollbackGuard;
 use crate::survey::Surveyor;
@@ -37,7 +37,7 @@ impl Admin {
         let response = match request {
             Request::Space => {
                 self.registry.read().require_all_heard()?;
-                Response::Space(self.space())
+                Response::Space(self.space_in(&self.registry.read()))
             }
             Request::Holders(block) => Response::Holders(self.open_blocks.holders(block)?),
             // A stale answer only makes a read fail, so this waits for no confirmation.
@@ -83,7 +83,7 @@ impl Admin {
         Ok(response)
     }
 
-    pub fn space(&self) -> Space {
+    pub fn space_in(&self, registry: &DatanodeTable) -> Space {
         let counters = self.context.view().counters();
         let mut space = Space {
             files: counters.files,
@@ -93,7 +93,7 @@ impl Admin {
             awaiting_reclaim_bytes: counters.doomed_bytes,
             ..Space::default()
         };
-        for datanode in self.registry.read().all().filter(|datanode| datanode.presence == Presence::Reporting) {
+        for datanode in registry.all().filter(|datanode| datanode.presence == Presence::Reporting) {
             space.used_bytes = space.used_bytes.saturating_add(datanode.gauges.used_bytes);
             space.uncompressed_bytes = space.uncompressed_bytes.saturating_add(datanode.gauges.uncompressed_bytes);
             space.free_bytes = space.free_bytes.saturating_add(datanode.gauges.free_bytes);

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 
 use crate::coding::decoding::Impasse;
 use crate::coding::listing::{FragmentLister, crowded_blocks};
-use crate::coding::placement::{could_be_less_crowded, obstacle};
+use crate::coding::placement::{copy_to_move_aside, could_be_less_crowded, obstacle};
 use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::Copier;
 use crate::pass::{PassCursor, REST_TICKS, TopUp};
 use crate::registry::Registry;
+use crate::relief::Relief;
 use crate::rollback::RollbackGuard;
 
 /// After a round in which no block could be placed, it rests for so many times as long as that took.
@@ -117,6 +118,8 @@ impl Converter {
                 let id = due[nth].1;
                 let step = if self.copier.is_being_fetched(id) {
                     Some(TopUp::Ordered(0))
+                } else if let Some(relief) = self.copy_to_move_aside(id) {
+                    Some(self.copier.top_up(id, Some(relief)))
                 } else {
                     self.planner.advance(id, None)
                 };
@@ -130,6 +133,11 @@ impl Converter {
             }
             self.context.tick().await;
         }
+    }
+
+    fn copy_to_move_aside(&self, id: BlockId) -> Option<Relief> {
+        let block = self.context.view().block(id).filter(|_| !self.planner.jobs().is_running(id))?;
+        copy_to_move_aside(&self.registry.read(), &block, &mut self.context.rng())
     }
 
     async fn keep_spreading(&self) {

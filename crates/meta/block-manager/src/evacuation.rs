@@ -5,6 +5,8 @@
 //!   doomed as its block then stands.
 //! - Any other's copies are first made elsewhere, and then trimmed as surplus. A block never has
 //!   fewer copies for being moved.
+//! - No command can lower what a block wants once only snapshots keep it. So a drain that leaves too few datanodes for
+//!   such a block lowers that itself, though never below the cluster's usual number.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -71,7 +73,8 @@ impl Evacuator {
                 let names: Vec<_> = registry.all().filter(|it| overdue(this, it)).map(|it| it.name).collect();
                 for name in names {
                     tracing::warn!(datanode = %name, "datanode is written off; making its copies again elsewhere");
-                    registry.edit_row(draft, name, |row| row.written_off = true);
+                    let last_room = registry.get(name).and_then(Datanode::last_room);
+                    registry.edit_row(draft, name, |row| (row.written_off, row.last_room) = (true, last_room));
                 }
             })
             .await;
@@ -111,10 +114,36 @@ impl Evacuator {
             }
             EvacuationReason::Draining => {
                 cursor.step(&blocks, page, |nth| self.copier.top_up(blocks[nth], None));
+                self.fit_unused_blocks(&blocks).await;
                 self.reclaimer.trim_all(blocks).await;
             }
             EvacuationReason::TooFull(relief) => self.rebalancer.shed(&blocks, page, cursor, relief),
         }
+    }
+
+    /// How many copies the drains leave room for, if the block wants more and may do with that.
+    fn fewer_for(&self, view: ReadView, id: BlockId) -> Option<u8> {
+        let block = view.block(id).filter(|it| it.live_references() == 0 && it.is_in_copies_alone())?;
+        let registry = self.registry.read();
+        let left = registry.all().filter(|it| !it.row.draining).take(block.wanted.into()).count() as u8;
+        let is_drained = block.holders().any(|name| registry.is(name, |it| it.row.draining));
+        (is_drained && (self.context.layout.copies..block.wanted).contains(&left)).then_some(left)
+    }
+
+    async fn fit_unused_blocks(self: &Arc<Self>, blocks: &[BlockId]) {
+        let blocks =
+            Vec::from_iter(blocks.iter().copied().filter(|&id| self.fewer_for(self.context.view(), id).is_some()));
+        if blocks.is_empty() || self.rollbacks.may_rows_be_old() {
+            return;
+        }
+        let fit = move |this: &Self, draft: &mut Draft| {
+            for id in blocks {
+                if let Some(wanted) = this.fewer_for(draft.view(), id) {
+                    draft.set_wanted_of_unused(id, wanted);
+                }
+            }
+        };
+        _ = self.context.sequence(self, fit).await;
     }
 
     /// Whether datanodes that are reporting have the block too. If not, the copy stays listed: when the fault is

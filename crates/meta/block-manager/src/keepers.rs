@@ -1,13 +1,14 @@
 //! A paged search for the snapshots that keep a block which no file uses any more.
 //!
-//! Such a block wants what its last file did, and no command can change that. So an operator who waits for it must be told
-//! which snapshots to delete. No index leads to them, and each question takes the search some pages further.
+//! Such a block wants what its last file did, and no command can change that. If [a drain](crate::evacuation) cannot
+//! either, the operator must be told which snapshots to delete. No index leads to them, and each question takes the search some pages further.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pactfs_namespace::ReadView;
 use pactfs_types::batch::RowKey;
+use pactfs_types::metadata_backup::backup_of;
 use pactfs_types::{BlockId, Position};
 use parking_lot::Mutex;
 
@@ -46,10 +47,14 @@ impl KeeperFinder {
         if names.is_empty() {
             return String::new();
         }
+        let warning = match names.iter().any(|name| backup_of(name).is_some()) {
+            true => " (a backup of the metadata is no longer whole without its snapshot, so make a new one first)",
+            false => "",
+        };
         if let unnamed @ 1.. = names.len().saturating_sub(NAMED_MAX) {
             names.splice(NAMED_MAX.., [format!("and {unnamed} more")]);
         }
-        format!("; no file uses it, so add datanodes or delete the snapshots that do: {}", names.join(", "))
+        format!("; no file uses it, so add datanodes or delete the snapshots that do: {}{warning}", names.join(", "))
     }
 
     fn search(&self, id: BlockId, references: u64) -> Option<BTreeSet<(Position, Position)>> {

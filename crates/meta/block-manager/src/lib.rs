@@ -124,7 +124,7 @@ use crate::news::NewsHandler;
 use crate::placement::PlacementRequest;
 use crate::rebalance::Rebalancer;
 pub use crate::receipts::Authentic;
-use crate::registry::Registry;
+use crate::registry::{Presence, Registry};
 use crate::repair::Repairer;
 use crate::reports::Reports;
 pub use crate::restore::{last_restore, restore_key, unfinished_restore};
@@ -403,7 +403,21 @@ impl BlockManager {
     }
 
     pub fn space(&self) -> pactfs_types::block_manager::Space {
-        self.admin.space()
+        self.admin.space_in(&self.registry.read())
+    }
+
+    /// The space as it would be if the datanodes that are away came back as they were, and whether any of those had room
+    /// for a block. `None` if that is not known. Those that are being drained bring nothing back.
+    pub fn space_with_absent(&self) -> Option<(pactfs_types::block_manager::Space, bool)> {
+        let registry = self.registry.read();
+        let (mut space, mut has_room) = (self.admin.space_in(&registry), false);
+        for absent in registry.all().filter(|it| it.presence != Presence::Reporting && !it.row.draining) {
+            let room = absent.last_room()?;
+            space.used_bytes = space.used_bytes.saturating_add(room.used_bytes);
+            space.free_bytes = space.free_bytes.saturating_add(room.free_bytes);
+            has_room |= room.free_bytes >= self.context.layout.block_bytes.into();
+        }
+        Some((space, has_room))
     }
 
     /// The disk that each block's pieces take, at least. It asks the datanodes, which takes a few heartbeats.

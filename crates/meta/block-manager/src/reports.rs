@@ -243,6 +243,7 @@ impl Reports {
                     inventoried: false,
                     draining,
                     written_off: false,
+                    last_room: None,
                     has_unlisted,
                 };
                 registry.write_row(draft, name, row);

@@ -18,6 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use pactfs_host::Instant;
 use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::block_manager::{Orders, StoredCopy, Verdict};
 use pactfs_types::coordinator::Refusal;
@@ -117,6 +118,8 @@ struct Rollbacks {
     row: RollbackRow,
     took_over_at: Position,
     has_heard_all: bool,
+    /// Since when [enough](are_enough_witnesses) datanodes have been up.
+    enough_since: Option<Instant>,
     /// The sizes of the blocks with no row that have been reported while a rollback is pending.
     unnamed: BTreeMap<BlockId, u32>,
     /// The datanodes that have begun to tell of those.
@@ -261,9 +264,15 @@ impl RollbackGuard {
         // Once the alarm is raised there is nothing more to wait for.
         let needs_witnesses = self.began_cold && self.rollback().is_none();
         let registry = self.registry.read();
-        let has_heard_all =
-            registry.require_all_heard().is_ok() && (!needs_witnesses || are_enough_witnesses(registry.all()));
+        let (are_enough, are_all_up) = (are_enough_witnesses(registry.all()), registry.all().all(Datanode::is_live));
+        let are_none_awaited = registry.require_all_heard().is_ok();
         drop(registry);
+        // Of datanodes that are started together, those that know nothing may report first. So the rest get a moment.
+        let (now, mut rollbacks) = (self.context.host.now(), self.rollbacks.lock());
+        rollbacks.enough_since = are_enough.then(|| rollbacks.enough_since.unwrap_or(now));
+        let has_settled = |since| are_all_up || now >= since + self.context.config.heartbeat * 2;
+        let has_heard_all = are_none_awaited && (!needs_witnesses || rollbacks.enough_since.is_some_and(has_settled));
+        drop(rollbacks);
         if has_heard_all && !std::mem::replace(&mut self.rollbacks.lock().has_heard_all, true) && self.began_cold {
             drop(self.context.coordinator.sequence(Box::new(takeovers::record_all_heard)));
         }

@@ -121,6 +121,42 @@ fn full_datanodes_cost_the_oldest_but_never_the_newest_nor_one_that_somebody_mad
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
 }
 
+#[test]
+fn a_dead_datanode_whose_room_would_not_help_keeps_no_coordinator_from_shedding() {
+    let shape = ClusterShape { datanodes: 3, layout: Layout { copies: 2, ..small().layout }, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
+    cluster.sh(
+        r#"for disk in cluster/dn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done
+        sed -i '/^repair_grace/d' cluster/cluster.toml
+        grep -q '^.timeouts' cluster/cluster.toml || echo '[timeouts]' >> cluster/cluster.toml
+        sed -i '/^.timeouts/a repair_grace = "5s"' cluster/cluster.toml; pactfs node rewrite --dir cluster"#,
+    );
+    cluster.up().unwrap();
+    cluster.put("/file", &random_bytes(8 << 20));
+    make_once(cluster, "first");
+    cluster.sh("pactfs admin wait-safe");
+    let fill = |disks: &str| {
+        cluster
+            .sh(&format!("for disk in cluster/dn{disks}; do cat /dev/zero >> $disk/filler 2> /dev/null || true; done"))
+    };
+    eventually("the third says that it is full", || {
+        fill("3");
+        cluster.json("df")["datanodes"][2]["free_bytes"].as_u64().unwrap() < 1 << 20
+    });
+    cluster.kill("dn3").unwrap();
+    eventually("it is written off", || !cluster.sh("pactfs blocks /file").contains("dn3"));
+    cluster.sh("pactfs admin wait-safe; pactfs rm /file");
+    make_once(cluster, "second");
+    cluster.sh(
+        "for verb in kill start; do for name in nn{1,2,3}; do pactfs cluster $verb --dir cluster $name; done; done",
+    );
+    eventually("the first is shed", || {
+        fill("[12]");
+        made_by(cluster, Some("first")).is_empty()
+    });
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3}");
+}
+
 /// Makes the snapshots `first` and `second`, of which only the first keeps so many MiB of rows.
 async fn keep_rows(cluster: &Cluster, mib: usize) {
     add_junk(cluster, mib).await;

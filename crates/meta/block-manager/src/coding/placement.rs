@@ -1,17 +1,21 @@
 //! Where fragments go: on twelve machines, at most two in a rack. A block then survives a rack and two more machines.
 //!
 //! A block is coded only if that can be had. Each fragment takes the least crowded place that there is, and moves on once there
-//! is a better one. If the block's own copies have the better ones, they make way, one for each proof.
+//! is a better one. If the block's own copies have places that its fragments need, they move aside before any is made. Only if
+//! they have nowhere to go does a fragment wait as a third in its rack, and they then make way, one for each proof.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_namespace::Block;
 use pactfs_types::coding::{FRAGMENTS, PARITY_FRAGMENTS};
 use pactfs_types::{BlockId, NodeName};
+use rand::Rng;
 
 use crate::bad_copies::BadCopies;
+use crate::placement::draw;
 use crate::registry::{Datanode, DatanodeTable, Takers};
-use crate::topology::{Confinement, FailureDomain};
+use crate::relief::{Relief, ReliefTarget};
+use crate::topology::{Confinement, Distance, FailureDomain, Sites};
 
 const PER_RACK_MAX: usize = 2;
 
@@ -61,9 +65,42 @@ pub fn least_crowding(
 
 /// Whether twelve fragments could be on these datanodes with none crowded.
 pub fn are_places_enough<'a>(datanodes: impl Iterator<Item = &'a Datanode>) -> bool {
+    count_places(datanodes) == usize::from(FRAGMENTS)
+}
+
+/// How many fragments could, up to twelve.
+fn count_places<'a>(datanodes: impl Iterator<Item = &'a Datanode>) -> usize {
     let mut machines = BTreeMap::<u64, BTreeSet<u64>>::new();
-    datanodes.for_each(|it| _ = machines.entry(it.site.rack).or_default().insert(it.site.host));
-    machines.values().map(|in_rack| in_rack.len().min(PER_RACK_MAX)).sum::<usize>() >= FRAGMENTS.into()
+    let is_new_place = |it: &&Datanode| {
+        let in_rack = machines.entry(it.site.rack).or_default();
+        in_rack.len() < PER_RACK_MAX && in_rack.insert(it.site.host)
+    };
+    datanodes.filter(is_new_place).take(FRAGMENTS.into()).count()
+}
+
+/// The move of a copy that leaves one more place for fragments, if they lack some. The copies stay as far apart.
+pub fn copy_to_move_aside(registry: &DatanodeTable, block: &Block, rng: &mut impl Rng) -> Option<Relief> {
+    let holders = Vec::from_iter(block.holders().filter_map(|name| registry.get(name)));
+    let is_among = |it: &Datanode, those: &[&Datanode]| those.iter().any(|that| that.name == it.name);
+    let places_beside = |taken: &[&Datanode]| {
+        count_places(each(registry.takers()).filter(|it| it.is_trusted() && !is_among(it, taken)))
+    };
+    let places = places_beside(&holders);
+    if places == usize::from(FRAGMENTS) || !block.is_in_copies_alone() {
+        return None;
+    }
+    holders.iter().find_map(|mover| {
+        let rest = Vec::from_iter(holders.iter().copied().filter(|it| it.name != mover.name));
+        let sites: Sites = rest.iter().map(|it| it.site).collect();
+        let helps = |it: &Datanode| {
+            it.is_trusted()
+                && !is_among(it, &holders)
+                && Distance::from(&sites, it.site) >= Distance::from(&sites, mover.site)
+                && places_beside(&[&rest[..], &[it]].concat()) > places
+        };
+        let target = (places_beside(&rest) > places).then(|| draw(registry.takers(), helps, rng))??;
+        Some(Relief { of: mover.name, to: ReliefTarget::Only(target.name) })
+    })
 }
 
 /// Why no block can be coded just now, if that is so.

@@ -27,6 +27,16 @@ pub struct DatanodeRow {
     /// Copies have at some time left the rows without being deleted. So it may hold one of any block, if only on a disk
     /// that is not mounted, which no drain would empty.
     pub has_unlisted: bool,
+    /// What it last said before it was written off, for coordinators that never hear from it.
+    #[serde(with = "pactfs_types::format::Since::<7>")]
+    pub last_room: Option<DiskRoom>,
+}
+
+/// Since format 7.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskRoom {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +132,12 @@ pub struct Datanode {
 impl Datanode {
     pub fn is_live(&self) -> bool {
         self.presence != Presence::Down
+    }
+
+    /// `None` if no coordinator is known to have heard it.
+    pub fn last_room(&self) -> Option<DiskRoom> {
+        let room = |Gauges { used_bytes, free_bytes, .. }| DiskRoom { used_bytes, free_bytes };
+        Some(room(self.gauges)).filter(|&it| it != room(Gauges::UNKNOWN)).or(self.row.last_room)
     }
 
     pub fn sickness(&self) -> Option<Sickness> {

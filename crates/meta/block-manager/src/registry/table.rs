@@ -282,7 +282,7 @@ impl DatanodeTable {
     }
 
     pub fn write_row(&mut self, draft: &mut Draft, name: NodeName, row: DatanodeRow) {
-        draft.set(row_key(name), &row);
+        draft.set_in_force(row_key(name), &row);
         self.set_row(name, row);
         self.narrow_blocks.note_row(draft, name, self.get(name).map(|it| it.site), self.whole_breadth.reach());
     }
@@ -492,6 +492,7 @@ impl DatanodeTable {
                 inventoried: true,
                 draining: false,
                 written_off: false,
+                last_room: None,
                 has_unlisted: false,
             };
             let name = name.parse().unwrap();

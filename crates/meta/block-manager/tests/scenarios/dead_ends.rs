@@ -120,7 +120,7 @@ async fn repair_does_without_a_rack_or_a_machine_that_cannot_reach_the_sources()
 }
 
 #[tokio::test]
-async fn a_drain_and_wait_safe_name_the_snapshots_whose_file_wants_too_many_copies() {
+async fn wait_safe_names_the_snapshots_whose_file_wants_too_many_copies() {
     let mut rig = Rig::start(crate::FOUR).await;
     rig.run(Op::CreateSnapshot { name: "sunday".into() });
     let block = rig.committed_block("a b c").await;
@@ -130,17 +130,28 @@ async fn a_drain_and_wait_safe_name_the_snapshots_whose_file_wants_too_many_copi
     rig.run(Op::Truncate { path: format!("/{block}").parse().unwrap(), size: 0 });
     rig.do_deferred_work(usize::MAX);
     rig.run(Op::CreateSnapshot { name: "tuesday".into() });
-    rig.ask(Request::Drain(name("a"))).await.unwrap();
-    for only in [Some(name("a")), None] {
-        let (mut so_far, mut said) = (None, String::new());
-        for _ in 0..200 {
-            rig.rounds(1).await;
-            let answer = rig.ask(Request::Survey { only, so_far }).await;
-            let Ok(Response::Surveying { hazard, so_far: further }) = answer else { panic!("{answer:?}") };
-            (so_far, said) = (further, hazard);
-        }
-        assert!(said.ends_with("delete the snapshots that do: monday"), "{said}");
+    let (mut so_far, mut said) = (None, String::new());
+    for _ in 0..200 {
+        rig.rounds(1).await;
+        let answer = rig.ask(Request::Survey { only: None, so_far }).await;
+        let Ok(Response::Surveying { hazard, so_far: further }) = answer else { panic!("{answer:?}") };
+        (so_far, said) = (further, hazard);
     }
+    assert!(said.ends_with("delete the snapshots that do: monday"), "{said}");
+}
+
+#[tokio::test]
+async fn a_drain_does_not_wait_for_extra_copies_of_a_block_that_only_snapshots_keep() {
+    let mut rig = Rig::start(crate::FOUR).await;
+    let (kept, used) = (rig.committed_block("a b c").await, rig.committed_block("a b c").await);
+    [kept, used].into_iter().for_each(|block| rig.set_copies(block, 4));
+    rig.until("they are everywhere", |rig| rig.is_whole(kept, "a b c d") && rig.is_whole(used, "a b c d")).await;
+    rig.run(Op::CreateSnapshot { name: "monday".into() });
+    rig.run(Op::Truncate { path: format!("/{kept}").parse().unwrap(), size: 0 });
+    rig.do_deferred_work(usize::MAX);
+    rig.ask(Request::Drain(name("a"))).await.unwrap();
+    rig.until("its copy has gone", |rig| rig.is_whole(kept, "b c d")).await;
+    assert!(rig.is_whole(used, "a b c d"));
 }
 
 #[tokio::test]

@@ -94,12 +94,12 @@ impl Coordinator {
         if self.inheritance.strong_count() > 0 {
             return None;
         }
-        let space = self.block_manager.space();
+        // A datanode that is down may bring its room back.
+        let known = self.block_manager.space_with_absent();
+        let (space, is_room_away) = known.clone().unwrap_or_else(|| (self.block_manager.space(), true));
         let refusal = self.block_manager.check_takers().err();
         let are_full = matches!(refusal, Some(Refusal::Failed(error)) if error.kind == ErrorKind::NoSpace);
-        // One that is down may bring room back.
-        let is_all_counted = self.block_manager.datanodes().iter().all(|it| it.live || it.draining);
-        let are_datanodes_short = is_all_counted && would_gain_room(&space, are_full);
+        let are_datanodes_short = known.is_some() && would_gain_room(&space, are_full && !is_room_away);
         let row_bytes = self.reserve.row_bytes_to_free();
         if row_bytes.is_none() && !are_datanodes_short {
             return None;

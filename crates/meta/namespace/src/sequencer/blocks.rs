@@ -265,6 +265,13 @@ impl Draft {
         }
     }
 
+    /// It lasts until a file uses the block again.
+    pub fn set_wanted_of_unused(&mut self, id: BlockId, wanted: u8) {
+        if let Some(old) = self.view().block(id).filter(|block| block.live_references() == 0) {
+            self.replace_block(id, Some(&old), Some(&Block { wanted, ..old.clone() }));
+        }
+    }
+
     /// Stops listing a copy that is lost or out of reach, without ordering it deleted. Returns whether it was listed.
     pub fn drop_copy(&mut self, datanode: NodeName, copy: CopyId) -> bool {
         let Some(old) = self.view().block(copy.block).filter(|block| block.lists(datanode, copy.nonce)) else {
