@@ -21,6 +21,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
 | [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
 | [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader failed when another user left a group |
+| [afresh-waits-for-ever-on-an-unreadable-manifest](afresh-waits-for-ever-on-an-unreadable-manifest.md) | `create --afresh` waited for ever on an unreadable manifest |
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
@@ -110,7 +111,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [coded-block-called-corrupt-while-holders-are-down](coded-block-called-corrupt-while-holders-are-down.md) | A coded block was called corrupt while its holders were down |
 | [coded-input-outage-reruns-task](coded-input-outage-reruns-task.md) | A task did not wait for the holders of a coded block |
 | [coded-input-outage-with-rot-reruns-task](coded-input-outage-with-rot-reruns-task.md) | A task did not wait if four holders of a coded block were down and a fifth fragment was rotten |
+| [coding-puts-a-third-fragment-in-a-rack](coding-puts-a-third-fragment-in-a-rack.md) | Coding put a third fragment in a rack though there was room |
 | [cold-coordinator-makes-blocks](cold-coordinator-makes-blocks.md) | A cold coordinator made blocks on older rows |
+| [cold-start-serves-before-its-witnesses-report](cold-start-serves-before-its-witnesses-report.md) | A cold start served the older rows just before their witnesses reported |
 | [collected-wrapper-publishes-half-a-file](collected-wrapper-publishes-half-a-file.md) | A wrapper that was collected published half a file |
 | [command-aborts-as-it-exits](command-aborts-as-it-exits.md) | A command that had succeeded could die of SIGABRT as it exited |
 | [command-crashes-detaching-a-thread](command-crashes-detaching-a-thread.md) | A command could crash while it detached a thread |
@@ -129,8 +132,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
 | [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
 | [copies-split-hard-linked-fifos-and-links](copies-split-hard-linked-fifos-and-links.md) | Copies split hard-linked FIFOs and symbolic links |
-| [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` takes coding and more copies from the new folder (open) |
-| [copy-from-snapshot-remakes-parents-with-fewer-copies](copy-from-snapshot-remakes-parents-with-fewer-copies.md) | `cp --at -r` makes missing parents without their copies and coding (open) |
+| [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` took coding and more copies from the folder that it came back to |
+| [copy-from-snapshot-remakes-parents-with-fewer-copies](copy-from-snapshot-remakes-parents-with-fewer-copies.md) | `cp --at -r` made missing parents without their copies and coding |
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
@@ -187,6 +190,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
+| [empty-s3-folder-is-refused](empty-s3-folder-is-refused.md) | An empty folder in S3 was refused as occupied |
 | [ended-scripts-fill-disks-past-quota](ended-scripts-fill-disks-past-quota.md) | Ended scripts filled the disks past a quota |
 | [engines-miss-their-commits-on-a-max-age-mount](engines-miss-their-commits-on-a-max-age-mount.md) | Snakemake and Spark missed their own commits on a mount with `--max-age` |
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
@@ -195,7 +199,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
-| [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder is not fenced (open) |
+| [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later if they are mixed with another's (open) |
@@ -207,6 +211,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failed-jobs-statuses-use-up-reserve](failed-jobs-statuses-use-up-reserve.md) | The final statuses of failed jobs used up the namenodes' reserve |
 | [failed-prune-drops-the-sound-points](failed-prune-drops-the-sound-points.md) | A `prune` that failed had already dropped the sound points |
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
+| [failed-set-coding-exits-1-after-changes](failed-set-coding-exits-1-after-changes.md) | `set-coding -r` exited 1 after it had changed files |
 | [failed-steps-are-not-charged](failed-steps-are-not-charged.md) | A short request could hold one of the coordinator's shared threads for seconds |
 | [failed-transaction-starves-thread-pools](failed-transaction-starves-thread-pools.md) | A failed fsspec transaction kept pools from starting threads |
 | [failed-user-add-changes-the-groups](failed-user-add-changes-the-groups.md) | A failed `user add` changed the groups |
@@ -319,7 +324,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-exits-1-after-committing](import-exits-1-after-committing.md) | `import` exited 1 after it had published its tree |
 | [import-into-shared-folder-never-finishes](import-into-shared-folder-never-finishes.md) | An import into another user's folder never finished |
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
-| [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import takes attributes from a draft of `cp --at -r` (open) |
+| [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import took attributes from a draft of `cp --at -r` |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
 | [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open) |
@@ -465,6 +470,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` leaves her scripts running (open) |
+| [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
@@ -480,12 +486,15 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-damaged-manifest-hides-all-points](one-damaged-manifest-hides-all-points.md) | One damaged manifest kept `backup list` from showing any point |
+| [one-dead-datanode-stops-all-shedding](one-dead-datanode-stops-all-shedding.md) | One dead datanode kept a full cluster from shedding snapshots |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
 | [one-late-timer-ends-a-short-reads-hedging](one-late-timer-ends-a-short-reads-hedging.md) | A short read stopped watching a paused datanode after one late timer |
 | [one-link-stops-every-backup](one-link-stops-every-backup.md) | One symbolic link could make every `get -r` of its tree fail |
 | [one-machine-in-two-racks](one-machine-in-two-racks.md) | Two datanodes of one machine passed for far apart if they named different racks |
 | [one-open-makes-two-files](one-open-makes-two-files.md) | One `open` with `O_EXCL` made two files |
+| [one-reset-discards-an-afresh-draft](one-reset-discards-an-afresh-draft.md) | One reset made `create --afresh` discard a sound draft |
+| [one-reset-ends-a-slow-restore](one-reset-ends-a-slow-restore.md) | One reset of a slow download ended a restore |
 | [one-slow-link-holds-up-clients](one-slow-link-holds-up-clients.md) | One datanode behind a slow link held up every reader and writer |
 | [one-user-fills-a-nodes-memory](one-user-fills-a-nodes-memory.md) | One user could make any node as large as he liked |
 | [one-user-fills-the-namenodes-for-all](one-user-fills-the-namenodes-for-all.md) | One user who filled the namenodes stopped everybody's writes |
@@ -631,6 +640,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
 | [restored-parent-folder-loses-its-quota](restored-parent-folder-loses-its-quota.md) | A folder above a restored tree came back without its quota |
+| [restoring-tree-by-tree-opens-what-the-root-closed](restoring-tree-by-tree-opens-what-the-root-closed.md) | Restoring tree by tree opened what the root had closed |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming misses a new name in a folder that the job has made again (open) |
@@ -659,6 +669,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [revived-folders-lose-their-coding](revived-folders-lose-their-coding.md) | `cp --at -r` dropped folders' coding and extended attributes |
 | [revived-name-is-not-seen-as-link](revived-name-is-not-seen-as-link.md) | A file of very many names was taken for dead, though a kept tree had just brought one back |
 | [revived-tree-gets-an-open-parent](revived-tree-gets-an-open-parent.md) | `cp --at -r` made a private parent open to all |
+| [revocation-exits-1-and-takes-effect](revocation-exits-1-and-takes-effect.md) | A revocation exited 1, and then took effect |
 | [revoked-name-reads-with-old-groups-in-a-restore](revoked-name-reads-with-old-groups-in-a-restore.md) | During a restore, the new holder of a name had the old holder's groups |
 | [revoked-reader-stops-others-following](revoked-reader-stops-others-following.md) | A revoked reader kept others from following a log |
 | [revoked-user-fails-later-openers](revoked-user-fails-later-openers.md) | A revoked user's descriptor failed the stores of a later opener |
@@ -712,6 +723,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [second-failover-kills-long-transaction](second-failover-kills-long-transaction.md) | A second failover during a long replay lost the transaction |
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
 | [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
+| [second-pass-outlasts-its-timeout](second-pass-outlasts-its-timeout.md) | A second `import` or `export` waited out an outage for every file |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
 | [seek-stops-within-large-append](seek-stops-within-large-append.md) | A seek to the end can stop within another client's large append |
 | [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
@@ -883,6 +895,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
+| [verified-point-is-too-large-to-restore](verified-point-is-too-large-to-restore.md) | A sound point was too large to restore |
 | [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory used up its timeout |
 | [wait-safe-misses-paused-writers-block](wait-safe-misses-paused-writers-block.md) | `wait-safe` and `drain` missed the block of a paused writer |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |

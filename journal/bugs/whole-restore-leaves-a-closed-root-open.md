@@ -9,7 +9,7 @@ It also ignored owners, and `restore TARGET /proj /`, which opened a closed `/pr
 
 **Fix.** Such a root is left as it is. If it would let anybody read or search whom the saved folder did not, the restore is refused before it changes anything. That is checked again at the end.
 
-**Cost.** The administrator must first close `/`, as the message says, or restore to a new name. Who may write in `/` is not compared.
+**Cost.** The administrator must first close `/`, as the message says, or restore to a new name.
 
 **Test.** `restoring_everything_beside_other_names_lets_no_outsider_in`, and `a_restore_neither_closes_a_root_in_use_nor_opens_a_folder_into_it`.
 

@@ -175,10 +175,17 @@ impl Client {
 
     /// Sends any request to the coordinator, through failovers; for administrators' requests.
     pub async fn request(&self, request: &Request) -> Result<Response> {
+        use pactfs_types::accounts::Request::{ChangeUser, RevokeNode};
         use pactfs_types::block_manager::Request::{
-            Drain, EndMaintenance, Forget, SetDraining, SetRack, StartMaintenance, Undrain,
+            AcceptRollback, Drain, EndMaintenance, Forget, SetDraining, SetRack, StartMaintenance, Undrain,
         };
+        use pactfs_types::metadata_backup::BackupRequest;
         match request {
+            Request::Backup(it)
+                if matches!(**it, BackupRequest::Finish { .. } | BackupRequest::AcceptRollback { .. }) =>
+            {
+                self.login.cluster.order(request).await
+            }
             Request::BlockManager(
                 Drain(_)
                 | Undrain(_)
@@ -186,13 +193,16 @@ impl Client {
                 | SetRack { .. }
                 | SetDraining { .. }
                 | StartMaintenance(_)
-                | EndMaintenance(_),
+                | EndMaintenance(_)
+                | AcceptRollback { .. },
             )
+            | Request::Accounts(ChangeUser { .. } | RevokeNode(_))
+            | Request::Finalize(_)
             | Request::ChangeNamenodes(_) => {
                 self.check_run_lasts().await?;
                 self.login.cluster.order(request).await
             }
-            Request::Accounts(_) | Request::Finalize(_) => {
+            Request::Accounts(_) => {
                 self.check_run_lasts().await?;
                 self.login.cluster.ask(request).await
             }

@@ -1,6 +1,10 @@
 //! The shared state of the data path: one client's cache, budgets, congestion windows and compression threads.
 
 use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_host::Instant;
+use parking_lot::Mutex;
 
 use super::budgets::MemoryBudgets;
 use super::cache::Cache;
@@ -27,6 +31,8 @@ pub struct DataPlane {
     pub crowds: Arc<Crowds>,
     pub side_reader: SideReader,
     pub stranded: StrandedReads,
+    /// The first and the last of the latest run of refusals for full datanodes.
+    found_full: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl DataPlane {
@@ -43,7 +49,17 @@ impl DataPlane {
             stranded: StrandedReads::default(),
             crowds: Crowds::new(cluster.clone()),
             side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
+            found_full: Mutex::default(),
             cluster,
         })
+    }
+
+    /// Notes such a refusal, and says for how long they have come with no longer gap than this. So of many files that are
+    /// written to full disks, only the first waits for news of room.
+    pub fn note_full(&self, gap_max: Duration) -> Duration {
+        let (now, mut run) = (self.cluster.host.now(), self.found_full.lock());
+        let first = run.filter(|&(_, last)| now - last <= gap_max).map_or(now, |(first, _)| first);
+        *run = Some((first, now));
+        now - first
     }
 }

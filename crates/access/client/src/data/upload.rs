@@ -35,6 +35,8 @@ use crate::link::retry::Retries;
 const FULL_TICKETS_MAX: u32 = 6;
 /// Every datanode that is up reports its room several times in this.
 const NEWS_OF_ROOM_TIME: Duration = Duration::from_secs(5);
+/// A datanode that is up reports its room in this.
+const ROOM_REPORT_TIME: Duration = Duration::from_secs(2);
 /// After this many tickets two receipts from one rack will do, and the coordinator, which knows more, judges them.
 const APART_TICKETS_MAX: u32 = 3;
 /// A full queue takes seconds to drain, and each try costs it a whole part to receive. So pauses are this much longer.
@@ -201,6 +203,14 @@ impl BlockUpload {
                     if host.now() - *found_full.get_or_insert(host.now()) > NEWS_OF_ROOM_TIME {
                         return Err(error);
                     }
+                }
+                // Nor may it have heard of room that was made a moment ago.
+                Err(error) if error.is_datanodes_full() => {
+                    let doubt = ROOM_REPORT_TIME.min(cluster.options.timeout / 4);
+                    if plane.note_full(doubt) >= doubt {
+                        return Err(error);
+                    }
+                    host.sleep(doubt / 8).await;
                 }
                 taken => taken?,
             }

@@ -57,7 +57,8 @@ impl SetCodingArgs {
             return Err(Error::before_finalize("erasure coding").into());
         }
         if self.recursive && client.stat(&self.path).await?.kind == Kind::Dir {
-            set_below(client, self.path, coding).await?;
+            let stopped = |error| Error::unknown(format!("{} was changed, but not all below it: {error:#}", self.path));
+            set_below(client, self.path.clone(), coding).await.map_err(stopped)?;
         }
         Ok(())
     }
@@ -69,7 +70,9 @@ async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<()> {
     let change = AttributeChange { coding: Some(coding), of_link: true, ..AttributeChange::default() };
     let (mut unlisted, mut outcome) = (vec![(top, None)], Ok(()));
     while let Some((folder, after)) = unlisted.pop() {
-        let Some(page) = unless_gone(client.list_page(&folder, after, Detail::Names).await)? else { continue };
+        let Some(page) = pass_over(client.list_page(&folder, after, Detail::Names).await, &mut outcome)? else {
+            continue;
+        };
         let (mut step, mut below) = (Vec::new(), Vec::new());
         for Entry { name, kind, .. } in page.entries.iter().filter(|entry| matches!(entry.kind, Kind::File | Kind::Dir))
         {
@@ -86,9 +89,9 @@ async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<()> {
             step.push(Op::SetAttributes { path, change: change.clone() });
         }
         for ops in step.chunks(CHANGES_AT_ONCE) {
-            if unless_gone(client.run(ops.to_vec()).await)?.is_none() {
+            if pass_over(client.run(ops.to_vec()).await, &mut Ok(()))?.is_none() {
                 for op in ops {
-                    unless_gone(client.run(vec![op.clone()]).await)?;
+                    pass_over(client.run(vec![op.clone()]).await, &mut outcome)?;
                 }
             }
         }
@@ -98,6 +101,14 @@ async fn set_below(client: &Client, top: FsPath, coding: Coding) -> Result<()> {
     outcome
 }
 
-fn unless_gone<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    result.map(Some).or_else(|error| if error.kind == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+/// `None` for a name that has gone, or that is another's. The latter is noted in `outcome`.
+fn pass_over<T>(result: Result<T, Error>, outcome: &mut Result<()>) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind == ErrorKind::Denied => {
+            *outcome = Err(error).context("all that is yours was changed");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }

@@ -233,11 +233,10 @@ async fn list(context: &Context, client: &Client) -> Result<()> {
     })
 }
 
-/// Reads the whole file.
+/// Reads the whole file. Its rows may be of a later format than this program knows.
 pub fn check(file: &Path) -> Result<BackupManifest> {
     let read_all = || {
         let (mut reader, manifest) = open(file)?;
-        pactfs_net::formats::known().check("it", manifest.format).map_err(anyhow::Error::msg)?;
         while reader.next_rows()?.is_some() {}
         anyhow::Ok(manifest)
     };

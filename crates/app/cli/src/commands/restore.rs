@@ -54,6 +54,8 @@ impl RestoreArgs {
 
 async fn restore(context: &Context, client: &Client, file: &Path) -> Result<()> {
     let manifest = backup::check(file)?;
+    let is_known = pactfs_net::formats::known().check("it", manifest.format).map_err(anyhow::Error::msg);
+    is_known.with_context(|| format!("cannot use the backup {}", file.display()))?;
     // Always the same one, so that of two restores at once only one is loaded. The others copy it.
     let first = context.config()?.roster.namenodes.iter().map(|namenode| namenode.name).min();
     let namenode = Namenode { client, name: first.context("the cluster's file names no namenode")? };

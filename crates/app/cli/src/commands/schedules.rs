@@ -52,8 +52,9 @@ impl ScheduleCommand {
                     let cadence = Some(Cadence { every_ms: every.as_millis() as u64, keep });
                     client.run(vec![Op::SetSchedule { name: name.clone(), cadence }]).await?;
                     let waited = tokio::time::timeout(context.timeout, await_first_snapshot(client, &name)).await;
-                    waited.unwrap_or_else(|_| bail!("the time ran out")).with_context(|| {
-                        format!("{name} was set, but its first snapshot was not seen; check `pactfs snapshot list`")
+                    waited.unwrap_or_else(|_| bail!("the time ran out")).map_err(|error| {
+                        let unseen = "its first snapshot was not seen; check `pactfs snapshot list`";
+                        pactfs_types::Error::unknown(format!("{name} was set, but {unseen}: {error:#}")).into()
                     })
                 }
                 Self::Remove { name } => {

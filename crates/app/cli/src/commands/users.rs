@@ -173,7 +173,11 @@ async fn register(context: &Context, config: &ClientConfig, name: &str, groups: 
     client.close().await;
     match registered {
         // The client has ridden out any failover. A cluster that still cannot commit is as good as stopped.
-        Err(error) if error.downcast_ref::<Error>().is_some_and(|it| it.kind == ErrorKind::Unavailable) => {
+        Err(error)
+            if error
+                .downcast_ref::<Error>()
+                .is_some_and(|it| matches!(it.kind, ErrorKind::Unavailable | ErrorKind::Unknown)) =>
+        {
             unregistered("the cluster cannot commit")
         }
         registered => registered,

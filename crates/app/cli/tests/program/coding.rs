@@ -33,27 +33,39 @@ fn corrupt(cluster: &Cluster, datanode: &str, needle: &[u8]) {
     std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!needle[0]], at as u64).unwrap();
 }
 
+/// Codes twenty blocks. No rack may have three fragments once the copies have gone, nor before unless `may_crowd`.
+fn check_coding_in(cluster: &Cluster, racks: u32, may_crowd: bool) {
+    let content = random_bytes(20 * (64 << 10));
+    cluster.put("/f", &content);
+    cluster.sh("pactfs admin wait-safe; pactfs set-coding 8+4 --after 0s /f");
+    let is_settled = |block: &serde_json::Value| {
+        let rack_of = |it: &serde_json::Value| it["datanode"].as_str().unwrap()[2..].parse::<u32>().unwrap() % racks;
+        let used = Vec::from_iter(block["fragments"].as_array().into_iter().flatten().map(rack_of));
+        let is_spread = used.iter().all(|rack| used.iter().filter(|&other| other == rack).count() <= 2);
+        let has_copies = block["datanodes"] != serde_json::json!([]);
+        assert!(is_spread || (has_copies && may_crowd), "a rack has three fragments: {block}");
+        used.len() == 12 && !has_copies
+    };
+    eventually("all are coded and spread", || {
+        cluster.json("blocks /f").as_array().unwrap().iter().filter(|it| !is_settled(it)).count() == 0
+    });
+    assert!(cluster.cat("/f") == content);
+}
+
 #[test]
 fn fifteen_datanodes_can_code_in_seven_racks_or_six() {
     for racks in [7, 6] {
         let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(racks), ..small() });
-        let content = random_bytes(20 * (64 << 10));
-        cluster.put("/f", &content);
-        cluster.sh("pactfs admin wait-safe; pactfs set-coding 8+4 --after 0s /f");
-        let is_settled = |block: &serde_json::Value| {
-            let rack_of =
-                |it: &serde_json::Value| it["datanode"].as_str().unwrap()[2..].parse::<u32>().unwrap() % racks;
-            let used = Vec::from_iter(block["fragments"].as_array().into_iter().flatten().map(rack_of));
-            let is_spread = used.iter().all(|rack| used.iter().filter(|&other| other == rack).count() <= 2);
-            let has_copies = block["datanodes"] != serde_json::json!([]);
-            assert!(has_copies || is_spread, "the last copy went too soon: {block}");
-            used.len() == 12 && !has_copies
-        };
-        eventually("all are coded and spread", || {
-            cluster.json("blocks /f").as_array().unwrap().iter().filter(|it| !is_settled(it)).count() == 0
-        });
-        assert!(cluster.cat("/f") == content);
+        check_coding_in(&cluster, racks, false);
     }
+}
+
+/// Only two racks have a third machine, so copies that are in three racks cannot leave twelve places.
+#[test]
+fn copies_that_cannot_move_aside_go_only_once_the_fragments_are_spread() {
+    let cluster = Cluster::with(ClusterShape { datanodes: 19, racks: NonZeroU32::new(6), ..small() });
+    cluster.sh("for n in 15 16 17 18; do pactfs admin drain dn$n; done");
+    check_coding_in(&cluster, 6, true);
 }
 
 #[test]
@@ -179,8 +191,17 @@ fn paths_that_are_too_long_keep_no_other_file_from_getting_its_policy() {
     let deep = format!("/{}", "x".repeat(200)).repeat(15);
     cluster.sh(&format!("pactfs mkdir -p /t/m{deep} /u{deep}; pactfs mv /u /t/m{deep}/u"));
     ["/t/a/f", "/t/z/f"].into_iter().for_each(|path| cluster.put(path, b"x"));
-    cluster.try_sh("pactfs set-coding 8+4 -r /t").failed(1, "4096");
+    cluster.try_sh("pactfs set-coding 8+4 -r /t").failed(3, "4096");
     assert_eq!(cluster.sh("for f in /t/{a,z}/f; do pactfs stat $f; done | grep -c 8+4"), "2\n");
+}
+
+#[test]
+fn anothers_file_keeps_no_other_from_getting_its_policy_and_the_exit_says_so() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("mkdir -p t/z; touch t/{a,z/f}; pactfs --cluster ada.toml import t /t; pactfs chown bob /t/a");
+    cluster.try_sh("pactfs --cluster ada.toml set-coding 8+4 -r /t").failed(3, "/t/a");
+    assert_eq!(cluster.json("stat /t/z/f")["coding"], "8+4");
 }
 
 #[test]

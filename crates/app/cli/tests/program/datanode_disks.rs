@@ -326,3 +326,23 @@ fn a_read_only_disk_is_served_and_emptied_and_serves_as_usual_once_it_is_mended(
     assert!(cluster.sh("pactfs blocks /mended").contains("dn1"));
     eventually("it is well", || cluster.json("status")["sick_datanodes"] == json!({}));
 }
+
+#[test]
+fn a_write_finds_room_that_was_made_a_moment_ago() {
+    use crate::namenode_disks::SmallDisks;
+    let layout = pactfs_types::config::Layout { copies: 2, ..small().layout };
+    let shape = ClusterShape { datanodes: 2, layout, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
+    cluster
+        .sh("for disk in cluster/dn{1,2}; do mkdir -p $disk; mount -t tmpfs -o size=128m,mode=700 small $disk; done");
+    cluster.up().unwrap();
+    for _ in 0..3 {
+        eventually("the coordinator knows that they are full", || {
+            cluster.sh("for disk in cluster/dn{1,2}; do cat /dev/zero >> $disk/filler 2> /dev/null || true; done");
+            cluster.json("df")["datanodes"].as_array().unwrap().iter().all(|it| it["free_bytes"] == 0)
+        });
+        cluster.try_sh("echo x | pactfs put - /f").failed(1, "room");
+        cluster.sh("rm cluster/dn?/filler; echo x | pactfs put - /f");
+    }
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
+}

@@ -219,3 +219,15 @@ fn a_restore_that_is_given_up_revokes_no_key() {
     cluster.up().unwrap();
     cluster.sh("pactfs --cluster ada.toml cat /reads > /dev/null");
 }
+
+#[test]
+fn a_command_of_the_release_before_checks_and_prunes_backups_but_restores_none() {
+    let cluster = Cluster::new();
+    let older = format!("PACTFS_NEWEST_FORMAT={} pactfs", pactfs_types::Formats::KNOWN.newest.0 - 1);
+    let kept = cluster.sh(&format!(
+        "mkdir hourly; for _ in 1 2 3; do {older} admin backup hourly --keep 1 >&2; done
+        {older} admin backup check hourly/* >&2; pactfs admin backup list | wc -l"
+    ));
+    assert_eq!(kept, "1\n");
+    cluster.try_sh(&format!("{older} admin restore hourly/*")).failed(1, "this program knows only");
+}

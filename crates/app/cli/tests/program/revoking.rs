@@ -139,3 +139,17 @@ async fn new_keys_for_all_shut_out_every_old_file_and_keep_the_data() {
     assert_works(&cluster, "new");
     assert_eq!(cluster.json("fsck")["healthy"], true);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_is_not_answered_has_an_unknown_outcome() {
+    use pactfs_types::accounts::Request::{RevokeNode, Users};
+    use pactfs_types::coordinator::Request::Accounts;
+    let cluster = Cluster::new();
+    let options = pactfs_client::Options { timeout: std::time::Duration::from_secs(5), ..Default::default() };
+    let client = pactfs_client::Client::connect(&cluster.client_config().unwrap(), options).unwrap();
+    client.request(&Accounts(Users)).await.unwrap();
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.pause(name).unwrap());
+    let revoking = client.request(&Accounts(RevokeNode("dn4".parse().unwrap()))).await;
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.resume(name).unwrap());
+    assert_eq!(revoking.unwrap_err().kind, pactfs_types::ErrorKind::Unknown);
+}
