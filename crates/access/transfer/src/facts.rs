@@ -1,10 +1,9 @@
 //! What a listing tells of each name.
 
 use pactfs_types::InodeId;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
-
-use crate::storage::Storage;
 
 /// What is known of a file, folder or link without reading it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +28,13 @@ pub struct Facts {
 pub enum FileId {
     Local { device: u64, inode: u64 },
     Stored(InodeId),
+}
+
+/// The default asks for nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Storage {
+    pub copies: u8,
+    pub coding: Coding,
 }
 
 impl Facts {

@@ -13,10 +13,9 @@ use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat, Write
 use pactfs_types::{Error, ErrorKind, FsPath, User};
 
 use crate::compare::have_same_bytes;
-use crate::facts::Facts;
+use crate::facts::{Facts, Storage};
 use crate::listing::Listing;
 use crate::local::LocalTree;
-use crate::storage::Storage;
 use crate::stored::StoredTree;
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,

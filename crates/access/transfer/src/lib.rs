@@ -47,6 +47,7 @@ use pactfs_types::op::{Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
 use pactfs_types::{Error, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
+use crate::facts::Storage;
 use crate::fence::Fence;
 use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by, stamp_with_storage};
 use crate::kept::WithKeptFiles;
@@ -56,7 +57,7 @@ use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
 use crate::staging::{DraftKind, StagedTree};
-use crate::storage::{Storage, given_since, if_seen, is_old_name};
+use crate::storage::{given_since, if_seen, is_old_name};
 use crate::stored::{StoredTree, facts};
 use crate::tree::{SourceTree, TreeFolder};
 use crate::turn::ExportTurn;

@@ -14,9 +14,8 @@ use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
 use crate::accounts::{Database, LocalAccounts};
-use crate::facts::{Facts, FileId};
+use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
-use crate::storage::Storage;
 use crate::tree::{SourceTree, TreeFolder, join, split};
 
 const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);

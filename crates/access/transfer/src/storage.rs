@@ -8,14 +8,8 @@ use pactfs_client::Files;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::Stat;
 use pactfs_types::{ErrorKind, FsPath, Result};
-use serde::{Deserialize, Serialize};
 
-/// The default asks for nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Storage {
-    pub copies: u8,
-    pub coding: Coding,
-}
+use crate::facts::Storage;
 
 impl Storage {
     pub fn of(stat: &Stat) -> Self {

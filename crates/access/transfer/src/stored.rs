@@ -5,9 +5,8 @@ use pactfs_client::Files;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 
-use crate::facts::{Facts, FileId};
+use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
-use crate::storage::Storage;
 use crate::tree::{SourceTree, TreeFolder, split};
 
 #[derive(Clone)]
