@@ -468,6 +468,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
 | [new-site-path-leaves-jobs-up-to-date](new-site-path-leaves-jobs-up-to-date.md) | A job stayed up to date though a new site path had cut the links that it read through |
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
+| [node-rewrite-erases-a-misplaced-setting](node-rewrite-erases-a-misplaced-setting.md) | `node rewrite` erased a misplaced setting, and passed one copy |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` leaves her scripts running (open) |
 | [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
@@ -731,6 +732,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
 | [sendfile-stops-within-huge-append](sendfile-stops-within-huge-append.md) | `sendfile` can stop within another client's append of over 64 MiB (open) |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
+| [service-discards-a-killed-afreshs-draft](service-discards-a-killed-afreshs-draft.md) | The service discarded what a killed `--afresh` had sent |
 | [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shedding-overrates-rows-with-similar-names](shedding-overrates-rows-with-similar-names.md) | A snapshot was shed for rows that compress to little |
@@ -931,6 +933,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [writes-through-fsspec-caches](writes-through-fsspec-caches.md) | fsspec's caches lost writes, and kept aborted ones |
 | [writev-append-is-torn](writev-append-is-torn.md) | A `writev` of over 256 parts can be torn by another append |
 | [written-name-becomes-link](written-name-becomes-link.md) | A job stayed up to date though a name that it wrote to had become a link to a file that it read |
+| [wrong-disk-for-a-moment-leaves-a-point-without-packs](wrong-disk-for-a-moment-leaves-a-point-without-packs.md) | Another disk at the target's path left a point without its packs |
 | [young-namenode-folder-is-misread](young-namenode-folder-is-misread.md) | A young namenode folder of the last format was accepted, and misread |
 | [zarr-writes-outlive-abort](zarr-writes-outlive-abort.md) | Part of a zarr array was committed after its transaction had aborted |
 | [zip-filesystem-never-saves](zip-filesystem-never-saves.md) | Closing fsspec's zip filesystem did not save its archive |

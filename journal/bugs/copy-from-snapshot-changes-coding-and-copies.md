@@ -4,8 +4,8 @@
 
 **Cause.** `cp --at` inherited from the destination as `cp` does.
 
-**Fix.** What comes back under its old name gets its own values, raised only by what its folder has been given since. A file that it replaces is not lowered below its folder's number.
-Under a new name it inherits as before. There U7 ("keeps") and F6 ("takes the folder's number") ask for different numbers, so no program can keep both. The one that keeps more copies holds, and the manual now says so.
+**Fix.** A copy gets its original's values, raised only by what its new folder asks for beyond the original's folder. A file that it replaces is not lowered below its folder's number.
+U7 ("keeps") and F6 ("takes the folder's number") can ask for different numbers, and no program can then keep both. U7 holds if the original had chosen fewer than such a folder, and F6 if the folder is the safer one.
 
 Both are set on every name, so a draft that another snapshot has left passes on neither.
 

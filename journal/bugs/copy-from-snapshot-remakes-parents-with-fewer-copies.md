@@ -4,7 +4,7 @@
 
 **Cause.** `parents_as_they_were` carried only owners, modes and times.
 
-**Fix.** It carries copies, coding and extended attributes too, by [the rule for an old name](copy-from-snapshot-changes-coding-and-copies.md).
+**Fix.** It carries copies, coding and extended attributes too, by [the same rule](copy-from-snapshot-changes-coding-and-copies.md).
 
 **Cost.** One more lookup for each parent.
 

@@ -5,9 +5,9 @@
 **Cause.** The root was compared only in a restore to `/`, and only for reading and searching.
 
 **Fix.** A tree that comes back under its own name has each existing folder above it compared with the saved one, unless it is that very folder. The root always is. If it is empty and too open, it gets the saved attributes, as a missing folder does.
-A folder in which everybody may now remove names counts as too open.
+The right to write and the sticky bit are compared too.
 
-**Cost.** Such a restore is refused until the folder is closed, as the message says, or is given a new name. A group's right to write is still not compared, since that would refuse a root in use whose group has changed.
+**Cost.** Such a restore is refused until the folder is closed, as the message says, or is given a new name.
 
 **Test.** `a_tree_is_restored_below_no_folder_that_is_more_open_than_it_was`.
 

@@ -38,7 +38,7 @@ mod turn;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -49,7 +49,7 @@ use pactfs_types::{Error, FsPath, InodeId, User};
 use crate::accounts::LocalAccounts;
 use crate::facts::Storage;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_by, stamp_with_storage};
+use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_with_storage};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
@@ -57,7 +57,7 @@ use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
 use crate::staging::{DraftKind, StagedTree};
-use crate::storage::{given_since, if_seen, is_old_name};
+use crate::storage::{floor_in, given_since, if_seen};
 use crate::stored::{StoredTree, facts};
 use crate::tree::{SourceTree, TreeFolder};
 use crate::turn::ExportTurn;
@@ -119,13 +119,11 @@ pub async fn revive_tree(
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
     let named = || async { anyhow::Ok(client.snapshots().await?.into_iter().find(|it| it.name == snapshot)) };
     let first_named = named().await?;
-    let (top, original) = (source.list(&TreeFolder::TOP).await?.itself, source.files.lstat(from).await?);
-    let mut floor = given_since(client, &source.files, to).await?;
+    let top = source.list(&TreeFolder::TOP).await?.itself;
+    let floor = given_since(client, &source.files, to).await?;
     let parents = parents_as_they_were(&source.files, to, &user, floor).await?;
     let staging = StagedTree::claim(client, to, DraftKind::Snapshot, &parents, &user).await?;
-    if !is_old_name(&source.files, to, &original).await? {
-        floor = Storage::of(&client.stat(&staging.parent).await?);
-    }
+    let floor = floor_in(&client.stat(&staging.parent).await?, &source.files, from).await?;
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone(), floor };
     let inbound = StoredDestination {
         client: client.clone(),
@@ -169,16 +167,13 @@ async fn parents_as_they_were(
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
     let (recursive, past, user) = (original.kind == Kind::Symlink, client.at(&snapshot), client.whoami().await?);
-    let stamp = if is_old_name(&past, to, &original).await? {
-        let mut floor = given_since(client, &past, to).await?;
-        if let Some((replaced, folder)) = if_seen(client.lstat(to).await)?.zip(to.parent()) {
-            // The name may have been given its folder's number since.
-            floor.copies = floor.copies.max(replaced.copies.min(client.stat(&folder).await?.copies));
-        }
-        stamp_with_storage(&user, &facts(original), floor)
-    } else {
-        stamp_by(&user, &facts(original))
-    };
+    let folder = client.stat(&to.parent().unwrap_or_else(FsPath::root)).await?;
+    let mut floor = floor_in(&folder, &past, &from).await?;
+    if let Some(replaced) = if_seen(client.lstat(to).await)? {
+        // The name may have been given its folder's number since.
+        floor.copies = floor.copies.max(replaced.copies.min(folder.copies));
+    }
+    let stamp = stamp_with_storage(&user, &facts(original), floor);
     client
         .run(vec![
             Op::CloneAt { snapshot, from, to: to.clone(), recursive },
@@ -207,6 +202,7 @@ pub async fn export(
     let _turn =
         ExportTurn::take(local, patience, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
     let fence = Arc::new(Fence::raise(&tree, local).with_context(|| format!("cannot write in {}", local.display()))?);
+    let has_changed = Arc::<AtomicBool>::default();
     let pass = async || {
         fence.begin_pass()?;
         progress.set_position(0);
@@ -220,6 +216,7 @@ pub async fn export(
             filesystems: Default::default(),
             fence: fence.clone(),
             has_met_another: Default::default(),
+            has_changed: has_changed.clone(),
         };
         let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
         let tally = mirror(&source, &outbound, false, unchanged, progress).await?;
@@ -234,7 +231,10 @@ pub async fn export(
         copied = pass().await;
     }
     let lowered = fence.lower().with_context(|| format!("cannot finish {}", local.display()));
-    copied.and_then(|tally| lowered.map(|()| tally))
+    copied.and_then(|tally| lowered.map(|()| tally)).map_err(|error| match has_changed.load(Ordering::Relaxed) {
+        true => Error::unknown(format!("the export stopped, and has changed {}: {error:#}", local.display())).into(),
+        false => error,
+    })
 }
 
 /// Makes the draft like `source`, but for the stamp of its top.

@@ -40,6 +40,8 @@ pub struct LocalDestination {
     pub fence: Arc<Fence>,
     /// Whether a listing had another export's token or draft. That export may have written there after the listing.
     pub has_met_another: AtomicBool,
+    /// Whether a name of the copy has been made, replaced or stamped.
+    pub has_changed: Arc<AtomicBool>,
 }
 
 impl DestinationTree for LocalDestination {
@@ -112,11 +114,12 @@ impl DestinationTree for LocalDestination {
         }
         let stamp_of = |task: &NameChange| task.deed.original().map(|original| self.stamp_for(original));
         let (stamps, path) = (Vec::from_iter(tasks.iter().map(stamp_of)), folder.path.clone());
-        let fence = self.fence.clone();
+        let (fence, has_changed) = (self.fence.clone(), self.has_changed.clone());
         let perform_all = move |tree: &LocalTree| {
             tasks.iter().zip(stamps).try_for_each(|(task, stamp)| {
                 let (stamp, bytes) = (stamp.transpose()?, small_files.remove(&task.name));
                 let performed = perform_one(tree, &fence, (&path, &drafts.folder), task, stamp, bytes);
+                has_changed.fetch_or(performed.is_ok() && !matches!(task.deed, Deed::Remove), Ordering::Relaxed);
                 performed.with_context(|| format!("cannot write {}", tree.shown(&join(&path, &task.name))))
             })?;
             drafts.names.clear();

@@ -1,12 +1,11 @@
 //! The number of copies and the coding that something from a snapshot gets.
 //!
-//! It keeps its own, raised to a *floor*. Under a new name it is made in its folder as any copy is, so the floor is all
-//! that the folder asks for. Under its old name it had that folder already, and whatever it asked for less was chosen,
-//! so the floor is only what the folder has been given since.
+//! It keeps its own, raised to a *floor*: what its new folder asks for beyond what its old one did. If it asked for less
+//! than its old folder, that was chosen.
 
 use pactfs_client::Files;
 use pactfs_types::coding::Coding;
-use pactfs_types::op::Stat;
+use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{ErrorKind, FsPath, Result};
 
 use crate::facts::Storage;
@@ -39,9 +38,15 @@ pub async fn given_since(now: &Files, past: &Files, path: &FsPath) -> Result<Sto
     Ok(Storage::default())
 }
 
-/// Whether `original` had the name `path` in the snapshot `past`, however that is spelt.
-pub async fn is_old_name(past: &Files, path: &FsPath, original: &Stat) -> Result<bool> {
-    Ok(if_seen(past.lstat(path).await)?.is_some_and(|it| it.inode == original.inode))
+/// The floor for a copy of `from`, in the snapshot `past`, that is made in `folder`.
+pub async fn floor_in(folder: &Stat, past: &Files, from: &FsPath) -> Result<Storage> {
+    // If that is a link, the original's folder is another.
+    let is_link = past.lstat(from).await?.kind == Kind::Symlink;
+    let old_folder = match from.clone().without_final_slash().parent().filter(|_| !is_link) {
+        Some(path) => if_seen(past.stat(&path).await)?,
+        None => None,
+    };
+    Ok(Storage::of(folder).beyond(old_folder.as_ref().map(Storage::of).unwrap_or_default()))
 }
 
 /// `None` if there is no such name, or none that the user may see.

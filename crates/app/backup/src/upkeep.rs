@@ -27,6 +27,8 @@ struct Marker {
     unread: Vec<(Blob, TableKind)>,
     /// Those of the pages and spans that it has come to.
     packs: HashSet<PackId>,
+    /// If it is set, only this run's pages are read. No earlier page leads to anything of that run's.
+    only: Option<PointId>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +44,8 @@ impl Marker {
     }
 
     fn reach(&mut self, pages: impl IntoIterator<Item = Blob>, kind: TableKind) {
-        self.unread.extend(pages.into_iter().filter(|page| self.pages.insert(*page)).map(|page| (page, kind)));
+        let pages = pages.into_iter().filter(|page| self.only.is_none_or(|run| page.pack.run == run));
+        self.unread.extend(pages.filter(|page| self.pages.insert(*page)).map(|page| (page, kind)));
     }
 
     /// Reads some more pages, and gives the blobs of their spans.
@@ -106,8 +109,18 @@ pub async fn check_blobs(target: &Target, blobs: &[Blob]) -> Result<()> {
 
 /// The packs that some tables need. It fails as [`Damaged`] if one is missing.
 pub async fn needed_packs(target: &Target, tables: PointTables) -> Result<HashSet<PackId>> {
-    let mut marker = Marker::default();
+    find_packs(target, tables, None).await
+}
+
+/// Fails if a pack of this run's that the tables need is missing. It costs in proportion to what the run has changed.
+pub async fn check_packs_of(target: &Target, tables: PointTables, run: PointId) -> Result<()> {
+    find_packs(target, tables, Some(run)).await.map(drop)
+}
+
+async fn find_packs(target: &Target, tables: PointTables, only: Option<PointId>) -> Result<HashSet<PackId>> {
+    let mut marker = Marker { only, ..Marker::default() };
     marker.mark(target, tables, None).await?;
+    marker.packs.retain(|pack| only.is_none_or(|run| pack.run == run));
     let stored = stored_packs(target, BTreeSet::from_iter(marker.packs.iter().map(|pack| pack.run))).await?;
     match marker.packs.difference(&stored).next() {
         Some(pack) => Err(target.store.damaged(&pack.name(), "is missing")),

@@ -96,7 +96,20 @@ impl Blueprint {
         );
         let others = Some(dir.join(OTHER_NAMES_FILE)).filter(|file| file.exists());
         let others = others.map(|file| read_toml(&file)).transpose()?.unwrap_or_default();
-        Ok(Self { others, ..read_toml(&dir.join(FILE))? })
+        let blueprint = Self { others, ..read_toml(&dir.join(FILE))? };
+        // These two are messages as well, whose types pass over what they do not know.
+        let (written, understood) = (read_toml::<toml::Table>(&dir.join(FILE))?, toml::Table::try_from(&blueprint)?);
+        for table in ["layout", "authority"] {
+            for key in written[table].as_table().into_iter().flat_map(toml::Table::keys) {
+                ensure!(
+                    understood[table].get(key).is_some(),
+                    "[{table}] in {} has no setting {key}",
+                    dir.join(FILE).display()
+                );
+            }
+        }
+        blueprint.layout.check().with_context(|| format!("cannot use [layout] in {}", dir.join(FILE).display()))?;
+        Ok(blueprint)
     }
 
     pub(crate) fn file(dir: &Path) -> PathBuf {

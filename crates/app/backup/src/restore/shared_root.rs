@@ -8,7 +8,7 @@ use pactfs_types::op::Detail;
 use super::draft::draft_folder;
 use crate::stored::rows::SavedStat;
 
-const READ_AND_SEARCH: u16 = 0o5;
+const STICKY: u16 = 0o1000;
 
 /// Whether the root is to get the attributes of `saved`. It fails if not, and the root is the more open of the two.
 pub async fn takes_saved_attributes(client: &Client, from: &FsPath, saved: &SavedStat) -> Result<bool> {
@@ -38,9 +38,7 @@ pub async fn check_admits_no_more(client: &Client, folder: &FsPath, from: &FsPat
 pub async fn admits_more_than(client: &Client, folder: &FsPath, saved: &SavedStat) -> Result<bool> {
     let now = client.stat(folder).await?;
     let has_new_owner = now.owner != saved.owner && now.owner != client.whoami().await?.name;
-    let lets_all_remove = |mode: u16| mode & 0o1003 == 0o003;
-    Ok(admits_more(now.mode, saved.mode, has_new_owner, now.group != saved.group)
-        || (lets_all_remove(now.mode) && !lets_all_remove(saved.mode)))
+    Ok(admits_more(now.mode, saved.mode, has_new_owner, now.group != saved.group))
 }
 
 fn admits_more(present: u16, saved: u16, has_new_owner: bool, has_new_group: bool) -> bool {
@@ -52,7 +50,8 @@ fn admits_more(present: u16, saved: u16, has_new_owner: bool, has_new_group: boo
         (false, true) => (present | (present >> 3)) & denied_to_some,
         (false, false) => (present & !saved) | ((present & !saved) >> 3),
     };
-    gained & READ_AND_SEARCH != 0
+    let frees_others_names = saved & !present & STICKY != 0 && present & 0o22 != 0;
+    gained & 0o7 != 0 || frees_others_names
 }
 
 #[cfg(test)]
@@ -64,7 +63,11 @@ mod tests {
         assert!(admits_more(0o755, 0o750, false, false));
         assert!(admits_more(0o750, 0o750, false, true));
         assert!(admits_more(0o700, 0o750, true, false));
-        assert!(!admits_more(0o770, 0o750, false, false));
-        assert!(!admits_more(0o770, 0o775, true, true));
+        assert!(admits_more(0o770, 0o750, false, false));
+        assert!(admits_more(0o770, 0o775, false, true));
+        assert!(admits_more(0o775, 0o1775, false, false));
+        assert!(!admits_more(0o755, 0o1777, false, false));
+        assert!(!admits_more(0o750, 0o775, false, true));
+        assert!(!admits_more(0o770, 0o777, true, true));
     }
 }

@@ -32,10 +32,11 @@ impl Catalog {
         (16 * self.points.len()).max(16 << 10).next_power_of_two()
     }
 
-    pub fn publish(&mut self, run: PointId) {
+    /// No draft stays but the one that is `spared`.
+    pub fn publish(&mut self, run: PointId, spared: Option<PointDraft>) {
         if self.runs.contains(&run) {
             self.points.push(run);
-            (self.runs, self.draft) = (Vec::new(), None);
+            (self.runs, self.draft) = (Vec::new(), self.draft.filter(|&it| Some(it) == spared));
         }
     }
 }

@@ -103,6 +103,7 @@ impl Target {
                 "that is not the key with which the backup in {address} was encrypted"
             ),
         }
+        store.expect_label(label);
         Ok(Self { store, cipher: Arc::new(cipher) })
     }
 

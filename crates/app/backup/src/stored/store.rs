@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -112,6 +112,7 @@ pub struct Store {
     pub trouble: watch::Sender<Option<String>>,
     objects: Box<dyn ObjectStore>,
     top: Path,
+    label: OnceLock<Bytes>,
     patience: Patience,
     last_heard: Mutex<Instant>,
     /// When part of a download last came.
@@ -137,6 +138,7 @@ impl Store {
     pub async fn judging_after(&self, patience: Patience) -> Result<Arc<Self>> {
         let mut store = Self::open_with(self.address.clone(), self.patience, Some(patience)).await?;
         Arc::get_mut(&mut store).expect("it is new").trouble = self.trouble.clone();
+        self.label.get().into_iter().for_each(|label| store.expect_label(label.clone()));
         Ok(store)
     }
 
@@ -177,6 +179,7 @@ impl Store {
             trouble,
             objects,
             top,
+            label: OnceLock::new(),
             patience,
             last_heard: Mutex::new(Instant::now()),
             last_moved: Mutex::new(Instant::now()),
@@ -265,7 +268,6 @@ impl Store {
     }
 
     async fn try_put(&self, name: &str, content: PutPayload) -> Result<(), Error> {
-        self.check_mounted(name).await?;
         match self.objects.put_opts(&self.path(name), content, PutMode::Create.into()).await {
             // S3 also says this of a rival's request that may yet fail.
             Err(Error::AlreadyExists { .. }) => {
@@ -275,7 +277,7 @@ impl Store {
             }
             result => drop(result?),
         }
-        self.check_mounted(name).await
+        Ok(())
     }
 
     /// Makes a folder durably, for every account that may write to the target's own folder or to the one above this.
@@ -292,7 +294,6 @@ impl Store {
             std::io::Result::Ok(())
         };
         self.persist(|| async {
-            self.check_mounted(prefix).await?;
             let (top, folder) = (top.clone(), top.join(prefix));
             tokio::task::spawn_blocking(move || make(top, folder)).await.map_err(passing)?.map_err(passing)?;
             self.sync_way_to(prefix).await
@@ -322,12 +323,20 @@ impl Store {
         Ok(())
     }
 
-    /// What is written where a disk should be mounted is not on that disk.
-    async fn check_mounted(&self, name: &str) -> Result<(), Error> {
-        if name != LABEL && matches!(self.address, TargetAddress::Folder(_)) {
-            self.objects.head(&self.path(LABEL)).await.map_err(passing)?;
-        }
-        Ok(())
+    /// From now on, no request to a folder counts unless that has this label before and after it.
+    pub fn expect_label(&self, label: Bytes) {
+        _ = self.label.set(label);
+    }
+
+    /// Its disk may have been unmounted, or another put in its place.
+    async fn check_mounted(&self) -> Result<(), Error> {
+        let (TargetAddress::Folder(_), Some(expected)) = (&self.address, self.label.get()) else { return Ok(()) };
+        let why = match if_found(self.fetch(&self.path(LABEL), None).await)? {
+            Some(label) if label == *expected => return Ok(()),
+            Some(_) => format!("it now has the {LABEL} of another target; mount its own disk"),
+            None => format!("it now has no {LABEL}; mount its disk"),
+        };
+        Err(passing(std::io::Error::other(why)))
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Children> {
@@ -387,7 +396,12 @@ impl Store {
         let _turn = self.requests.acquire().await?;
         let (mut waited, mut pause, mut has_waited) = (Duration::ZERO, Duration::from_millis(100), false);
         loop {
-            let (mut answer, sent) = (std::pin::pin!(request()), Instant::now());
+            let checked = async {
+                self.check_mounted().await?;
+                let answer = request().await;
+                self.check_mounted().await.and(answer)
+            };
+            let (mut answer, sent) = (std::pin::pin!(checked), Instant::now());
             let silence = || sent.max(*self.last_heard.lock()).elapsed();
             let answer = loop {
                 let wait = SLOW.min(patience.silent.saturating_sub(silence()));

@@ -92,3 +92,16 @@ fn a_change_that_cannot_be_reported_is_not_called_a_failure() {
     cluster.sh("pactfs snapshot create --json monday > /dev/full; pactfs user add ada --out ada.toml > /dev/full");
     cluster.try_sh("pactfs snapshot list > /dev/full").failed(1, "cannot write");
 }
+
+#[test]
+fn a_misplaced_setting_or_an_impossible_layout_is_refused_and_not_erased() {
+    for (edit, words) in [
+        (r#"/^.layout/a repair_grace = "5s""#, "repair_grace"),
+        (r#"/^.authority/a repair_grace = "5s""#, "repair_grace"),
+        ("s/^copies.*/copies = 1/", "copies"),
+    ] {
+        Cluster::stopped(crate::support::small())
+            .try_sh(&format!("sed -i '{edit}' cluster/cluster.toml; pactfs node rewrite --dir cluster"))
+            .failed(1, words);
+    }
+}

@@ -237,8 +237,9 @@ fn a_restore_neither_closes_a_root_in_use_nor_opens_a_folder_into_it() {
     cluster.sh("echo x | pactfs put - /proj/patients; pactfs chmod 700 /proj; pactfs chown admin:staff /
         pactfs chmod 775 /; pactfs backup create vault; pactfs rm -r /proj");
     cluster.try_sh("pactfs backup restore vault /proj /").failed(1, "kept out");
-    cluster.sh("echo live | pactfs put - /live; pactfs chown admin:lab /; pactfs chmod 770 /
-        pactfs backup restore vault");
+    cluster.sh("echo live | pactfs put - /live; pactfs chown admin:lab /; pactfs chmod 770 /");
+    cluster.try_sh("pactfs backup restore vault").failed(1, "kept out");
+    cluster.sh("pactfs chmod 750 /; pactfs backup restore vault");
     assert_eq!(cluster.sh("pactfs --cluster ada.toml cat /live"), "live\n");
 }
 

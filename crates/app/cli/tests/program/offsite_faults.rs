@@ -249,3 +249,34 @@ fn a_run_afresh_does_not_wait_for_an_unreadable_manifest() {
     Cluster::new().sh("pactfs backup create vault; m=$(echo $PWD/vault/points/*); rm $m; ln -s $m $m
         timeout 100 pactfs backup create vault --afresh");
 }
+
+/// The other disk is another target, or a clone of this one.
+#[test]
+fn no_point_lacks_packs_for_another_disk_having_been_mounted_for_a_while() {
+    for make_other in ["pactfs backup create other", "cp -a disk/vault other"] {
+        let cluster = with_large_blocks();
+        let Some(_disk) = Mounted::small_disk(&cluster, "1m") else { return };
+        cluster.sh(&format!(
+            r#"pactfs backup create disk/vault; {make_other}; head -c 150M /dev/urandom | pactfs put - /reads
+            pactfs backup create disk/vault 2> said & creating=$!; trap 'kill $creating || true' EXIT
+            until grep -qs 'No space' said; do sleep 0.1; done
+            mount --bind other disk/vault
+            until grep -q 'another target' said || find other -size +8M ! -name '*#*' | grep .; do sleep 0.02; done
+            umount --lazy disk/vault; mount -o remount,size=400m disk
+            wait $creating || pactfs backup create disk/vault; pactfs backup verify disk/vault"#
+        ));
+    }
+}
+
+#[test]
+fn the_service_leaves_the_draft_of_a_killed_run_afresh() {
+    let cluster = Cluster::new();
+    let Some(_disk) = Mounted::small_disk(&cluster, "3m") else { return };
+    cluster.sh("head -c 100K /dev/urandom | pactfs put - /a; pactfs truncate --size 300GiB /a
+        head -c 1M /dev/urandom | pactfs put - /b; pactfs backup create disk/vault; head -c 1M /dev/zero > disk/ballast");
+    drop(Background::create_until(&cluster, &["--afresh"], "waiting for the target"));
+    cluster.sh("rm disk/ballast; echo | pactfs put - /c; pactfs backup create disk/vault --every 1h > made & trap 'kill $!' EXIT
+        until [ -s made ]; do sleep 0.1; done; pactfs backup prune --keep 1 disk/vault");
+    assert_eq!(cluster.json("backup create disk/vault --afresh")["bytes_sent"], (1 << 20) + 1);
+    cluster.sh("pactfs backup verify disk/vault");
+}

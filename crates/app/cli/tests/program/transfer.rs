@@ -199,15 +199,15 @@ fn a_link_in_a_snapshot_is_followed_as_cp_follows_one_and_never_replaces_its_fil
 }
 
 #[test]
-fn a_tree_from_a_snapshot_asks_for_as_many_copies_as_one_from_cp() {
+fn a_tree_from_a_snapshot_keeps_numbers_of_copies_that_cp_would_raise() {
     let cluster = Cluster::new();
     cluster.sh("pactfs mkdir -p /data/{more,fewer}; pactfs set-copies 4 /data; pactfs set-copies 5 /data/more
         pactfs set-copies 2 /data/fewer; pactfs snapshot create monday
         pactfs cp -r /data /copied; pactfs cp --at monday -r /data /revived");
-    for top in ["copied", "revived"] {
+    for (top, fewer) in [("copied", 3), ("revived", 2)] {
         let copies =
             ["", "/more", "/fewer"].map(|below| cluster.json(&format!("stat /{top}{below}"))["copies"].clone());
-        assert_eq!(copies, [4, 5, 3], "{top}");
+        assert_eq!(copies, [4, 5, fewer], "{top}");
     }
 }
 
@@ -226,17 +226,19 @@ async fn a_draft_that_another_snapshot_has_left_gives_none_of_its_extended_attri
     let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
     cluster.add_user("ada", "lab");
     cluster.sh("mkdir -p tree/below; : > tree/below/many; : > tree/empty; pactfs import tree /data; pactfs snapshot create monday");
-    let command = "cp --at monday -r /data";
-    let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
+    for command in ["cp --at monday -r /data", "import tree"] {
+        let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
             if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
             pactfs quota set --user ada --files 100 >&2; dirname /$(pactfs ls -R / | grep 'draft.*/empty')");
-    let names_in = |top: &str| ["", "/below", "/empty"].map(|name| format!("{top}{name}").parse().unwrap());
-    for path in names_in(draft.trim()) {
-        client.change_xattr(&path, "user.qc", XattrChange::Set("passed".into())).await.unwrap();
-    }
-    cluster.sh(&format!("pactfs --cluster ada.toml {command} /copy"));
-    for path in names_in("/copy") {
-        assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
+        let names_in = |top: &str| ["", "/below", "/empty"].map(|name| format!("{top}{name}").parse().unwrap());
+        for path in names_in(draft.trim()) {
+            client.change_xattr(&path, "user.qc", XattrChange::Set("passed".into())).await.unwrap();
+        }
+        cluster.sh(&format!("pactfs --cluster ada.toml {command} /copy"));
+        for path in names_in("/copy") {
+            assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
+        }
+        cluster.sh("pactfs rm -r /copy");
     }
 }
 
@@ -582,11 +584,13 @@ fn what_comes_back_under_its_old_name_has_its_old_copies_and_coding() {
         cluster.sh(&format!("{since}; {file_back}"));
         assert_eq!(storage_of(&cluster, &paths[2..]), expected, "{since}");
     }
-    cluster.sh("pactfs cp --at monday -r /archive/hot /archive/other; pactfs fsck");
-    assert_eq!(storage_of(&cluster, &["/archive/other", "/archive/other/f"]), "4/8+4 4/8+4");
-    cluster.sh("pactfs rm -r /archive; pactfs set-copies 4 /; pactfs set-coding 8+4 /
+    cluster.sh("pactfs cp --at monday -r /archive/hot /archive/other; pactfs mkdir /safe; pactfs set-copies 5 /safe
+        pactfs cp --at monday -r /archive/hot /safe/hot; pactfs cp --at monday /archive/hot/f /archive/alone");
+    let elsewhere = ["/archive/other", "/archive/other/f", "/safe/hot", "/safe/hot/f", "/archive/alone"];
+    assert_eq!(storage_of(&cluster, &elsewhere), "2/none 2/none 5/none 5/none 4/8+4");
+    cluster.sh("pactfs rm -r /archive; pactfs set-copies 5 /
         pactfs cp --at monday -r /archive/hot /archive/hot");
-    assert_eq!(storage_of(&cluster, &paths), "4/8+4 4/8+4 4/8+4");
+    assert_eq!(storage_of(&cluster, &paths), "5/8+4 5/none 5/none");
 }
 
 #[test]
@@ -615,4 +619,13 @@ fn a_second_pass_does_not_wait_out_an_outage_for_each_file() {
     for command in ["export /tree tree", "import tree /tree"] {
         cluster.try_sh(&format!("timeout 100 pactfs --timeout 2s {command}")).failed(1, "can be reached");
     }
+}
+
+#[test]
+fn an_export_that_fails_exits_1_only_if_it_has_changed_no_name() {
+    let cluster = Cluster::new();
+    cluster.sh("echo x | pactfs put - /tree/below/clash/f; pactfs export /tree copy; pactfs rm -r /tree/below/clash
+        echo x | pactfs put - /tree/below/clash");
+    cluster.try_sh("pactfs export /tree copy").failed(1, "is a folder in the copy");
+    cluster.try_sh("echo x | pactfs put - /tree/new; pactfs export /tree copy").failed(3, "is a folder in the copy");
 }
