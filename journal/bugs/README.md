@@ -126,6 +126,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [commit-refuses-finished-file](commit-refuses-finished-file.md) | A commit can refuse a finished file that was left open |
 | [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
 | [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction |
+| [confirmed-signal-is-never-delivered](confirmed-signal-is-never-delivered.md) | A signal that `scancel` had confirmed was never delivered |
 | [converted-lock-refuses-sound-writes](converted-lock-refuses-sound-writes.md) | A converted lock refused writes that undid nothing |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
@@ -151,7 +152,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
-| [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job publishes a link to a machine's file that does not exist (open) |
+| [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
@@ -191,11 +192,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [empty-s3-folder-is-refused](empty-s3-folder-is-refused.md) | An empty folder in S3 was refused as occupied |
+| [empty-working-folder-hides-a-full-disk](empty-working-folder-hides-a-full-disk.md) | An attempt with an empty working folder could meet a full disk and commit |
 | [ended-scripts-fill-disks-past-quota](ended-scripts-fill-disks-past-quota.md) | Ended scripts filled the disks past a quota |
 | [engines-miss-their-commits-on-a-max-age-mount](engines-miss-their-commits-on-a-max-age-mount.md) | Snakemake and Spark missed their own commits on a mount with `--max-age` |
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
+| [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
+| [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waited for an ended step's daemon |
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
@@ -332,17 +336,17 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [interrupted-read-skips-bytes](interrupted-read-skips-bytes.md) | A read that was tried again after Ctrl-C skipped bytes |
 | [ipc-file-published-without-footer](ipc-file-published-without-footer.md) | An Arrow IPC file was published without its footer |
 | [ipc-lookalike-is-refused](ipc-lookalike-is-refused.md) | A whole file that began as an Arrow IPC file does was refused |
-| [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that runs across `finalize` is stale for its own `chmod` (open) |
+| [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that ran across `finalize` was stale for its own `chmod` |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
-| [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stays up to date though a task saw another's mode on a file that the job made (open) |
-| [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stays up to date after a new hard link, or a new mode of what it read in a snapshot (open) |
+| [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |
+| [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stayed up to date after a new hard link, or a new mode of what it read in a snapshot |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
-| [job-that-restores-a-mode-misses-anothers-change](job-that-restores-a-mode-misses-anothers-change.md) | A job that sets a mode back stays up to date though a task saw another's (open) |
+| [job-that-restores-a-mode-misses-anothers-change](job-that-restores-a-mode-misses-anothers-change.md) | A job that set a mode back stayed up to date though a task saw another's |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
 | [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |
@@ -351,6 +355,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
 | [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that runs under `timeout` can write on for a moment, over its retry (open) |
+| [killed-step-with-a-clean-environment-writes-on](killed-step-with-a-clean-environment-writes-on.md) | A killed step's process with no environment ran on |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
 | [killed-workers-transactions-last-longer](killed-workers-transactions-last-longer.md) | The transactions of a killed worker stayed open for 40 s |
 | [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |
@@ -371,6 +376,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
+| [late-worker-loses-its-attempts-lines](late-worker-loses-its-attempts-lines.md) | A takeover lost the attempts of a worker that came back after their job had ended |
 | [later-append-hides-anothers-removal](later-append-hides-anothers-removal.md) | A job was called up to date though somebody had removed a file between two of its tasks |
 | [later-job-hides-kept-files](later-job-hides-kept-files.md) | Running a job again hid where the files that it had removed were kept |
 | [later-move-hides-anothers-change](later-move-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because a task had moved it |
@@ -460,6 +466,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
+| [nested-sbatch-drops-a-chosen-export-env](nested-sbatch-drops-a-chosen-export-env.md) | `sbatch` within a job dropped a `SLURM_EXPORT_ENV` that its user had set |
 | [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |
 | [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
@@ -470,11 +477,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [node-rewrite-erases-a-misplaced-setting](node-rewrite-erases-a-misplaced-setting.md) | `node rewrite` erased a misplaced setting, and passed one copy |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
-| [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` leaves her scripts running (open) |
 | [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
+| [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` left her scripts running |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
-| [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 5 is taken for complete (open) |
+| [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete (open) |
 | [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
 | [old-news-of-a-full-disk-fails-a-stream](old-news-of-a-full-disk-fails-a-stream.md) | A write failed for want of room that had just been found again |
@@ -644,7 +651,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restoring-tree-by-tree-opens-what-the-root-closed](restoring-tree-by-tree-opens-what-the-root-closed.md) | Restoring tree by tree opened what the root had closed |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
-| [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming misses a new name in a folder that the job has made again (open) |
+| [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming missed a new name in a folder that the job had made again |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |
 | [resume-mixes-old-and-new](resume-mixes-old-and-new.md) | A resumed job published samples of which some had seen the old reference and some the new |
 | [resumed-copy-mixes-two-snapshots-attributes](resumed-copy-mixes-two-snapshots-attributes.md) | A resumed `cp --at -r` kept another snapshot's extended attributes |
@@ -684,7 +691,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rollback-revives-a-nodes-key](rollback-revives-a-nodes-key.md) | A rollback that was accepted early revived revoked keys, and two datanodes could shut users out |
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
 | [rollback-that-no-datanode-heard-of](rollback-that-no-datanode-heard-of.md) | A rollback that no running datanode can tell of raises no alarm (open) |
-| [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reuses ids (open) |
+| [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reused ids |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
@@ -714,8 +721,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
+| [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
-| [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that leaves a cache in its home fails if it has closed or removed its folder (open) |
+| [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
@@ -737,6 +745,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shedding-overrates-rows-with-similar-names](shedding-overrates-rows-with-similar-names.md) | A snapshot was shed for rows that compress to little |
 | [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
+| [shipped-folder-loses-empty-folders-and-names](shipped-folder-loses-empty-folders-and-names.md) | A shipped folder lost its empty folders, and some names |
 | [shipped-folders-spin-worker-after-cancel](shipped-folders-spin-worker-after-cancel.md) | A job that shipped many deep folders kept its worker busy long after it was cancelled |
 | [short-log-speaks-for-unreadable-store](short-log-speaks-for-unreadable-store.md) | A store that could not be read was deleted on the word of a log that had lost its end |
 | [short-store-stops-every-start](short-store-stops-every-start.md) | A namenode whose store had lost its last pages panicked at every start |
@@ -810,6 +819,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sqlite-wal-confirms-a-refused-commit](sqlite-wal-confirms-a-refused-commit.md) | SQLite in WAL mode confirmed a commit that a quota had refused |
 | [sqlite-wal-on-two-mounts-loses-committed-rows](sqlite-wal-on-two-mounts-loses-committed-rows.md) | SQLite in WAL mode lost rows on two mounts |
 | [srun-export-differs-from-slurms](srun-export-differs-from-slurms.md) | `srun` gave a step other variables than Slurm does |
+| [srun-misses-a-program-in-its-folder](srun-misses-a-program-in-its-folder.md) | `srun` did not find a program in its folder |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
 | [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
@@ -917,7 +927,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wide-flood-hides-its-users-own-read](wide-flood-hides-its-users-own-read.md) | A user can push the line of his own read out of the audit log (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
-| [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | After a failover, a worker can keep an ended job's transactions open (open) |
+| [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | After a failover, a worker could keep an ended job's transactions open |
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key could store blocks in a former submitter's name |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
 | [workers-lock-the-backup-out-of-its-target](workers-lock-the-backup-out-of-its-target.md) | The workers' tasks locked a backup out of its own target |

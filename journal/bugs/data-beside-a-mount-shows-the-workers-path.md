@@ -4,7 +4,15 @@
 
 **Cause.** The kernel follows the same text that it gives to programs. [The site path serves otherwise](tar-of-data-stores-the-workers-path.md), but here it shows the transaction, so a link would lead out of the snapshot.
 
-**Why it is open.** A relative text would stay in the snapshot. But it would break each link that a task copies to its working folder with `cp -a`, which works today, and would be as wrong in an archive.
+**Why no text will do.** A filesystem gets one request for `readlink` and for a walk, so there is one text. It must lead into the snapshot, from wherever the task copies the link, and mean the same on other machines.
+
+| text | fails |
+|---|---|
+| below the site path | It leads to the transaction, which shows the job's own writes and others' later ones. With no namespace it leads nowhere, or to a login mount. |
+| any other absolute path | It means nothing on other machines. |
+| relative | A link that `cp -a` has copied to the working folder, which works today, would dangle. |
+
+Today's text gives a task the right bytes, and a job that would publish such a link fails. Only a text that a program stores is of no use elsewhere.
 
 **Test.** `bugs/open/data-beside-a-mount-shows-the-workers-path`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only a request that ran steps had its warrant checked, and the worker went on renewing its session.
 
-**Fix.** The coordinator remembers the warrant that a worker shows with each transaction. A renewal aborts those whose warrants have ended. [A failover forgets a task's](worker-holds-blocks-after-its-warrant.md).
+**Fix.** The coordinator remembers the warrant that a worker shows with each transaction. A renewal aborts those whose warrants have ended. [A failover forgot a task's](worker-holds-blocks-after-its-warrant.md).
 
 **Test.** `a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that_runs`.
 

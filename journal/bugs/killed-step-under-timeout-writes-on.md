@@ -8,6 +8,9 @@
 At first it went by the environment alone, which a program overwrites when it sets its title.
 
 **Left.** That shell acts only once `srun` is dead, and the script does not wait for it. So the step can still write for some milliseconds.
+No process can delay its own `KILL`, and the script waits for `timeout`, which dies in the same call. So whatever acts on the death of `srun` races with the script's next line.
+
+Slurm 22.05.8 does not stop it sooner. Under `verify/batch-scripts/peer.py`, which uses no cgroups, the same script's step wrote from 113,000 to 722,000 lines after its retry, in each of 12 tries.
 
 **Cost.** One more idle process for each step.
 

@@ -4,7 +4,13 @@
 
 **Cause.** The kernel stops at the missing name, and never tells a filesystem the rest of the path. [All below that name counts](file-missed-beside-the-output-is-forgotten.md), but `..` can lead anywhere.
 
-**Why it is open.** The worker gets the very same requests for `/results/x`. So the only safe rule is that any change anywhere outdates every job which missed a folder and then made it. That costs each such job one rerun, whose record is then exact, since the folder exists. It has not been tried.
+**Why no fix keeps both promises.** Take one job that runs `cat /results/x` and one that runs `cat /results/../exclude`. The kernel sends the worker the same requests for both, and both fail alike, so their records are equal.
+When somebody makes `/exclude`, the second must be stale. Nothing that the first read has changed, so it must be up to date (J26). One record cannot give both verdicts.
+
+The only safe rule is that any change anywhere outdates each job which missed or listed a name and then put a folder there. That is every job that calls `os.makedirs`, or lists the folder of its output, and on a cluster in use it would be stale as it publishes.
+`a_name_behind_a_missing_one_counts_once_the_job_has_made_a_way_to_it` and the model of `sim --reads` forbid that.
+
+The output is just what the job would have printed had `/exclude` come first, since `/results` was missing then too. Commands and libraries take no `..` in a path.
 
 **Test.** `bugs/open/read-that-climbs-out-of-a-missing-folder-is-forgotten`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** `Request::Allocate` needed only a session.
 
-**Fix.** It carries the warrant. A worker must show a good one once format 6 is in force; until then one of release 0.5.0 may show none. [What it had begun before](worker-holds-blocks-after-its-warrant.md) it can still hold.
+**Fix.** It carries the warrant. A worker must show a good one once format 6 is in force; until then one of release 0.5.0 may show none. [What it had begun before](worker-holds-blocks-after-its-warrant.md) it could still hold.
 
 **Test.** The first test in `hostile/warrants.rs`.
 

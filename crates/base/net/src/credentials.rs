@@ -192,9 +192,9 @@ pub(crate) fn identity_in(certificate: &[u8], revoked: &Revoked) -> Result<Ident
         name: name.to_owned(),
         groups: groups.map(str::to_owned).collect(),
         generation: generation.unwrap_or_default(),
+        list_generation: Some(attribute(LIST_GENERATION).and_then(|text| text.parse().ok()).unwrap_or(0)),
     };
-    let list_generation = attribute(LIST_GENERATION).and_then(|text| text.parse().ok());
-    if list_generation.unwrap_or(0) < revoked.generation_of(&identity) {
+    if revoked.has(&identity) {
         return Err(BadCredentials(format!("this key of {} {name} has been revoked", role.name())));
     }
     Ok(identity)

@@ -87,7 +87,10 @@ mod tests {
         let (ours, ada) = (Authority::generate().unwrap(), Identity::new(Role::User, "ada"));
         let [node, user, admin] = [&Identity::new(Role::Scheduler, "s"), &ada, &Identity::new(Role::Admin, "admin")]
             .map(|identity| ours.issue(identity).unwrap());
-        assert_eq!(node.check_pass(&user.make_pass(HOUR).unwrap()), Ok(ada.clone()));
+        assert_eq!(
+            node.check_pass(&user.make_pass(HOUR).unwrap()),
+            Ok(Identity { list_generation: Some(0), ..ada.clone() })
+        );
 
         let expired = user.make_pass(Duration::ZERO).unwrap();
         assert_eq!(node.check_pass(&expired), Err(BadPass::Expired));

@@ -15,11 +15,12 @@ use pactfs_host::{BoxFuture, Connection, Frame, FrameReceiver, Host, Listener, N
 use pactfs_types::accounts::Revocations;
 use pactfs_types::config::NamenodeAddress;
 use pactfs_types::coordinator::{CoordinatorProtocol, Refusal, Request, Response};
-use pactfs_types::{Backoff, Identity, Result, Role};
+use pactfs_types::{Backoff, Error, Identity, Result, Role};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-use crate::{Channel, KnownNamenodes};
+use crate::revoked::Revoked;
+use crate::{Channel, Credentials, KnownNamenodes};
 
 /// How long a namenode holds a poll for want of news.
 pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(8);
@@ -38,12 +39,22 @@ struct SharedList {
     known: RwLock<Option<(Revocations, u64)>>,
     /// What a datanode had heard before it last started. It is only passed on, and not enforced.
     remembered: RwLock<Revocations>,
+    /// Those in this node's own file. TLS refuses them, but jobs and scripts go on in their submitter's name with no connection.
+    in_file: Revoked,
     changed: Notify,
 }
 
 impl RevocationList {
+    /// For the node that has these `credentials`.
+    pub fn new(credentials: &Credentials) -> Self {
+        Self(Arc::new(SharedList { in_file: credentials.revoked.clone(), ..SharedList::default() }))
+    }
+
     /// Refuses a key that is known to be revoked.
     pub fn check(&self, holder: &Identity) -> Result<()> {
+        if self.0.in_file.has(holder) {
+            return Err(Error::revoked(&holder.name));
+        }
         self.0.known.read().as_ref().map_or(Ok(()), |(list, _)| list.check(holder))
     }
 

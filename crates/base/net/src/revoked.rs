@@ -19,6 +19,11 @@ impl Revoked {
         self.0.get(&key(identity)).copied().unwrap_or(0)
     }
 
+    /// A key whose generation is unknown is not among them.
+    pub fn has(&self, key: &Identity) -> bool {
+        key.list_generation.is_some_and(|generation| generation < self.generation_of(key))
+    }
+
     /// Going by the time, a list that was restored from an old copy repeats no generation that was issued since.
     pub fn add(&mut self, identity: &Identity) {
         self.0.insert(key(identity), now_s().max(self.generation_of(identity) + 1));

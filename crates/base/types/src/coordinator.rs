@@ -307,6 +307,9 @@ pub struct Renewal {
     /// The client is done with every transaction below this that is not in `open`. None of them commits any more.
     pub next_seq: u64,
     pub open: Vec<(u64, Held)>,
+    /// A worker's warrants, each with those of the open transactions that rest on it.
+    #[serde(with = "Since::<7>")]
+    pub warrants: Vec<(Warrant, Vec<u64>)>,
 }
 
 /// What a client knows of an open transaction's snapshot.

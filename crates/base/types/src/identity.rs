@@ -56,6 +56,9 @@ pub struct Identity {
     /// Those that a user's key states. They count unless the user is [registered](crate::accounts).
     pub groups: Vec<String>,
     pub generation: KeyGeneration,
+    /// Its generation by the list of revoked keys in the nodes' files, if that is known.
+    #[serde(with = "crate::format::Since::<7>")]
+    pub list_generation: Option<u64>,
 }
 
 /// Orders the keys of one name, so that all before some point can be [revoked](crate::accounts). The reign comes first
@@ -68,7 +71,13 @@ pub struct KeyGeneration {
 
 impl Identity {
     pub fn new(role: Role, name: &str) -> Self {
-        Self { role, name: name.to_owned(), groups: Vec::new(), generation: KeyGeneration::default() }
+        Self {
+            role,
+            name: name.to_owned(),
+            groups: Vec::new(),
+            generation: KeyGeneration::default(),
+            list_generation: None,
+        }
     }
 
     /// The rights that this identity has over files, if it has any. The registry may give a user other groups.

@@ -349,6 +349,12 @@ pub enum Op {
         follow: bool,
         fields: Fields,
     },
+    /// Fails as invalid if what has this name has been made or given any attribute after that position, or is a folder that has
+    /// been moved. Since format 7.
+    ExpectAttributesSince {
+        path: FsPath,
+        since: Position,
+    },
 }
 
 impl StandIn for Op {
@@ -397,6 +403,7 @@ impl Op {
                 | Self::HasRead { .. }
                 | Self::Find { .. }
                 | Self::DeadEnd { .. }
+                | Self::ExpectAttributesSince { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
                 | Self::Revalidate { .. }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::coding::Coding;
 use crate::kind::Kind;
-use crate::{InodeId, Position, TxnId, wire};
+use crate::{FsPath, InodeId, Position, TxnId, wire};
 
 /// The most that one [`UsedRows`] may take, by [`NameRow::bytes`]. It then fits in one answer.
 pub const USED_ROWS_BYTES_MAX: usize = 24 << 20;
@@ -47,9 +48,18 @@ pub enum ReadRow {
     Snapshots(Option<String>, u64),
     /// Of each file or folder that the reader has looked at or changed. Since format 6.
     Attributes(AttributesRow),
+    /// The snapshot at which the reader found those attributes. Since format 7.
+    Began(Position),
+    /// What the reader has done to an older inode's count of links, and the [`storage_digest`] that it has given it, if any.
+    /// Since format 7.
+    Counts { inode: InodeId, links_gained: i64, storage: Option<u64> },
+    /// The digest of what today's permissions let the reader do at a path in a named snapshot. Since format 7.
+    SnapshotRights { snapshot: String, path: FsPath, rights: u64 },
+    /// The absolute target of a link that it has made. It is for its worker, and no part of a record. Since format 7.
+    LinkTarget(String),
 }
 
-/// The [`attributes_digest`] that a transaction found, and the one that it left. Since format 6.
+/// The [`attributes_digest`] that a transaction found, or 0 if it made the inode, and the one that it left. Since format 6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributesRow {
     pub inode: InodeId,
@@ -106,6 +116,10 @@ pub fn attributes_digest(permissions: Wrapping<u64>, xattrs: &BTreeMap<String, B
     permissions + Wrapping(if xattrs.is_empty() { 0 } else { digest(xattrs) })
 }
 
+pub fn storage_digest(copies: u8, coding: Coding) -> u64 {
+    digest(&(copies, coding))
+}
+
 pub fn digest(value: &impl Serialize) -> u64 {
     xxh3_64(&wire::encode(value))
 }
@@ -123,7 +137,8 @@ impl ReadRow {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Name(row) | Self::Passed(row) => row.bytes(),
-            Self::Snapshots(Some(name), _) => size_of::<Self>() + name.len(),
+            Self::Snapshots(Some(name), _) | Self::LinkTarget(name) => size_of::<Self>() + name.len(),
+            Self::SnapshotRights { snapshot, path, .. } => size_of::<Self>() + snapshot.len() + path.as_str().len(),
             _ => size_of::<Self>(),
         }
     }

@@ -52,8 +52,10 @@ use std::fmt;
 
 use pactfs_types::delegation::{JobSecret, Warrant};
 use pactfs_types::format::Since;
-use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, REMOVED_FOLDER, SYSTEM_FOLDER};
-use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Position, Result, Role, TxnId, User, check_name};
+use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, Op, REMOVED_FOLDER, SYSTEM_FOLDER, Step};
+use pactfs_types::{
+    Error, Format, FsPath, Identity, KeyGeneration, NodeName, Position, Result, Role, TxnId, User, check_name, wire,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::report::Stage;
@@ -126,6 +128,9 @@ pub struct Job {
     /// Whether it was last resumed with `--skip-failed`.
     #[serde(with = "Since::<4>")]
     pub skips_failed: bool,
+    /// That of the key that submitted the job.
+    #[serde(with = "Since::<7>")]
+    pub list_generation: Option<u64>,
 }
 
 /// How a job's input becomes its tasks, and how their parts are named. Finished tasks are known by number, so a job keeps
@@ -158,6 +163,7 @@ impl InputRules {
 pub struct Submitter {
     pub user: User,
     pub generation: KeyGeneration,
+    pub list_generation: Option<u64>,
 }
 
 /// Another job of the same user, which must publish before this one starts.
@@ -173,6 +179,20 @@ pub struct AwaitedJob {
 pub struct JobName {
     pub user: String,
     pub name: String,
+}
+
+/// Makes the job system's folders, with the first lease.
+pub fn founding(term: Term, holder: NodeName) -> Step {
+    let folder = |path, mode| Op::Mkdir { path, parents: false, mode: Some(mode) };
+    vec![
+        Op::Mkdir { path: leases().parent().expect("below the root"), parents: true, mode: Some(0o755) },
+        folder(names(), 0o711),
+        folder(active_jobs(), 0o711),
+        // Publication reads the lease with the submitter's rights.
+        folder(leases(), 0o755),
+        folder(lease(term), 0o755),
+        Op::WriteNote { path: lease(term), note: wire::encode(&holder) },
+    ]
 }
 
 pub fn restored() -> FsPath {
@@ -368,6 +388,7 @@ impl Job {
             shuffle,
             generation: Generation::default(),
             key_generation: submitter.generation,
+            list_generation: submitter.list_generation,
         }
         .with_pin_named()
     }
@@ -379,14 +400,15 @@ impl Job {
     }
 
     pub fn submitter(&self) -> Submitter {
-        Submitter { user: self.user.clone(), generation: self.key_generation }
+        Submitter { user: self.user.clone(), generation: self.key_generation, list_generation: self.list_generation }
     }
 
     /// Gives workers the submitter's rights. It is derived from the record, so that a job of any format has one.
     pub fn warrant(&self) -> Warrant {
         let role = if self.user.superuser { Role::Admin } else { Role::User };
         let User { name, groups, .. } = self.user.clone();
-        let submitter = Identity { role, name, groups, generation: self.key_generation };
+        let submitter =
+            Identity { role, name, groups, generation: self.key_generation, list_generation: self.list_generation };
         let secret = blake3::derive_key("pactfs job warrant", &self.secret.to_le_bytes());
         Warrant { pin: self.pin.clone(), submitter, secret: JobSecret(*secret.first_chunk().expect("it has 32 bytes")) }
     }

@@ -58,7 +58,7 @@ mod tests {
     fn job(generation: KeyGeneration) -> Job {
         let (spec, _) = Spec::parse("name = 'j'\ninput = ['/in']\noutput = '/out'\nmap.command = 'cat'").unwrap();
         let user = User { name: "ann".into(), groups: vec!["lab".into()], superuser: false };
-        Job::new(JobId(Term(1), 2), spec, Submitter { user, generation }, 77)
+        Job::new(JobId(Term(1), 2), spec, Submitter { user, generation, list_generation: None }, 77)
     }
 
     #[test]

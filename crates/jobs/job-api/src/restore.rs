@@ -21,19 +21,21 @@ const SCRIPTS_PER_TERM: u64 = 1000;
 
 /// What must commit before any other write. `note` is [`job::restored`] or [`job::rolled_back`].
 pub async fn fence_lost_history(client: &Client, note: FsPath, wall_clock: Duration) -> Result<Step> {
-    let leases = match client.list(&job::leases(), Detail::Names).await {
-        // No scheduler had run before the backup.
-        Err(error) if error.kind == ErrorKind::NotFound => return Ok(Step::new()),
-        leases => leases?,
+    let skipping = |old: Term| Term(wall_clock.as_secs() + old.0 + TERMS_SKIPPED_MIN);
+    let (new, mut step) = match client.list(&job::leases(), Detail::Names).await {
+        // No scheduler had run before the backup, but one may have since. The next takes over from a holder that is none.
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            (skipping(Term(0)), job::founding(skipping(Term(0)), "no-scheduler".parse()?))
+        }
+        leases => {
+            let old = leases?.first().and_then(|lease| lease.name.parse().ok()).map(Term);
+            let old = old.ok_or_else(|| Error::corrupt(format!("{} holds no lease", job::leases())))?;
+            (skipping(old), vec![Op::Rename { from: job::lease(old), to: job::lease(skipping(old)), replace: false }])
+        }
     };
-    let old = leases.first().and_then(|lease| lease.name.parse().ok()).map(Term);
-    let old = old.ok_or_else(|| Error::corrupt(format!("{} holds no lease", job::leases())))?;
-    let new = Term(wall_clock.as_secs() + old.0 + TERMS_SKIPPED_MIN);
-    Ok(vec![
-        Op::Rename { from: job::lease(old), to: job::lease(new), replace: false },
-        Op::Mkdir { path: note.clone(), parents: true, mode: Some(0o700) },
-        Op::WriteNote { path: note, note: wire::encode(&new) },
-    ])
+    step.push(Op::Mkdir { path: note.clone(), parents: true, mode: Some(0o700) });
+    step.push(Op::WriteNote { path: note, note: wire::encode(&new) });
+    Ok(step)
 }
 
 /// Jobs of terms before this were made before a restore. It is 0 if there has been none.

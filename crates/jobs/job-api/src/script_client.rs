@@ -19,6 +19,8 @@ use crate::scripts::{
     ScriptStatus,
 };
 
+const OUTAGE_RETRY_GAP: Duration = Duration::from_secs(1);
+
 /// Clones share connections.
 #[derive(Clone)]
 pub struct ScriptClient {
@@ -29,6 +31,26 @@ pub struct ScriptClient {
 impl ScriptClient {
     /// How long Slurm's commands wait for a scheduler, within a script or not. An engine gives up a whole workflow when one fails.
     pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// For the commands of a run, whose submitter it acts as. It waits out any outage, since the script would be blamed for one.
+    pub fn for_run(host: &Host, link: Arc<SchedulerLink>, run: Warrant) -> Self {
+        let (once, clock) = (Self::new(host, link, Self::TIMEOUT, Some(run)), host.clone());
+        Self::over(host, move |request: ScriptRequest| {
+            let (once, clock) = (once.clone(), clock.clone());
+            async move {
+                loop {
+                    let (until, answer) = (clock.now() + Self::TIMEOUT, once.call(request.clone()).await);
+                    match answer.as_ref().map_err(|error| error.kind) {
+                        Err(ErrorKind::Unknown) => {}
+                        // If it comes sooner, it is a scheduler's refusal.
+                        Err(ErrorKind::Unavailable) if clock.now() >= until => {}
+                        _ => return answer,
+                    }
+                    clock.sleep(OUTAGE_RETRY_GAP).await;
+                }
+            }
+        })
+    }
 
     /// It rides out a change of scheduler for up to `timeout`. A worker gives the warrant of a `run`, and acts as its submitter.
     pub fn new(host: &Host, link: Arc<SchedulerLink>, timeout: Duration, run: Option<Warrant>) -> Self {

@@ -17,6 +17,9 @@ const BUNDLE_BYTES_MAX: u64 = 60 << 20;
 /// Each attempt makes them all, which cannot be interrupted.
 const BUNDLE_ENTRIES_MAX: usize = 20_000;
 
+/// Ends the name of an entry that only stands for its folder. A worker of an earlier release makes that folder too.
+pub const EMPTY_FOLDER: &str = "/.pactfs-empty-folder";
+
 /// A checked spec, with the local files that it ships.
 pub struct Submission {
     name: String,
@@ -116,9 +119,14 @@ impl Packer {
     fn add(&mut self, path: &Path, name: String) -> io::Result<()> {
         let metadata = fs::metadata(path)?;
         if metadata.is_dir() {
-            return fs::read_dir(path)?.try_for_each(|entry| {
-                let entry = entry?;
-                self.add(&entry.path(), format!("{name}/{}", entry.file_name().to_string_lossy()))
+            let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+            if entries.is_empty() {
+                self.bundle
+                    .insert(format!("{name}{EMPTY_FOLDER}"), ShippedFile { executable: false, content: Bytes::new() });
+            }
+            return entries.into_iter().try_for_each(|entry| match entry.file_name().to_str() {
+                Some(below) => self.add(&entry.path(), format!("{name}/{below}")),
+                None => Err(io::Error::other(format!("the name of {:?} is not UTF-8; pack it with tar", entry.path()))),
             });
         }
         if !self.bundle.contains_key(&name) {

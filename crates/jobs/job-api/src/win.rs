@@ -48,6 +48,7 @@ pub struct Win {
     #[serde(with = "Since::<5>")]
     pub winner: Option<Arc<Winner>>,
     /// The files and folders of its machine into which its links may lead. Older workers do not say. Only its record has them.
+    /// The targets that are [missing](Self::missing_path) there are listed too.
     #[serde(with = "Since::<5>")]
     pub machine_paths: Option<Arc<[String]>>,
 }
@@ -69,6 +70,11 @@ pub struct Winner {
 impl Win {
     pub fn to_note(&self) -> Bytes {
         [WIN_FORMAT, &WITH_WINNER.encode(self)].concat().into()
+    }
+
+    /// The entry of `machine_paths` for a link's target that the machine lacks. No path begins so.
+    pub fn missing_path(target: &str) -> String {
+        format!("!{target}")
     }
 
     /// Decodes a "won" record's note. A run that has a record is saved, whatever the note says.

@@ -149,18 +149,7 @@ impl Standby<'_> {
 
     /// Makes the job system's folders in a new filesystem.
     async fn found(&self) -> Result<Term> {
-        let term = Term(1);
-        let folder = |path, mode| Op::Mkdir { path, parents: false, mode: Some(mode) };
-        let step = vec![
-            Op::Mkdir { path: job::leases().parent().expect("below the root"), parents: true, mode: Some(0o755) },
-            folder(job::names(), 0o711),
-            folder(job::active_jobs(), 0o711),
-            // Publication reads the lease with the submitter's rights.
-            folder(job::leases(), 0o755),
-            folder(job::lease(term), 0o755),
-            Op::WriteNote { path: job::lease(term), note: wire::encode(&self.config.name) },
-        ];
-        self.client.run(step).await.map(|_| term)
+        self.client.run(job::founding(Term(1), self.config.name)).await.map(|_| Term(1))
     }
 
     /// Returns when the holder stops answering as the active scheduler.

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use crate::accounts::Accounts;
 use pactfs_host::Host;
-use pactfs_job_api::submission::{Bundle, folders_of};
+use pactfs_job_api::submission::{Bundle, EMPTY_FOLDER, folders_of};
 use pactfs_types::{Error, check_name};
 
 use crate::accounts::Tenancy;
@@ -200,15 +200,16 @@ impl WorkDirectory {
     }
 
     /// It blocks.
-    pub fn job_folder(&self, user: &str, bundle: Bundle) -> io::Result<JobFolder> {
+    pub fn job_folder(&self, user: &str, mut bundle: Bundle) -> io::Result<JobFolder> {
         let tenancy = self.accounts.as_ref().map(|accounts| accounts.enter(user)).transpose()?.map(Arc::new);
         let account = tenancy.as_ref().map(|tenancy| tenancy.id);
         let subfolders = folders_of(&bundle).map_err(io::Error::other)?.into_iter().map(str::to_owned).collect();
         let path = self.folder.join(format!("jobs/{}", self.job_folders_made.fetch_add(1, Ordering::Relaxed)));
         let folder = Scratch::create(&self.host, path)?;
+        // The submitter wrote these names.
+        bundle.keys().flat_map(|name| name.split('/')).try_for_each(check_name).map_err(io::Error::other)?;
+        bundle.retain(|name, _| !name.ends_with(EMPTY_FOLDER));
         for (name, file) in &bundle {
-            // The submitter wrote these names.
-            name.split('/').try_for_each(check_name).map_err(io::Error::other)?;
             let (path, mode) = (folder.path.join("files").join(name), if file.executable { 0o500 } else { 0o400 });
             let created = DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("just joined"));
             let created =

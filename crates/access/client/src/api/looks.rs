@@ -9,6 +9,8 @@ pub enum Look {
     At(FsPath, Aspect),
     /// At the snapshot of this name, or at the list of all.
     Snapshot(Option<String>),
+    /// At what today's permissions allow at a path in the snapshot of this name. Since format 7.
+    SnapshotRights(String, FsPath),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -32,5 +32,6 @@ pub mod protocol;
 pub mod service;
 pub mod settlers;
 pub mod sharing;
+pub mod snapshot_rights;
 pub mod sources;
 pub mod unfinished;

@@ -150,8 +150,13 @@ impl ClientSession {
     async fn renew(&self, reign: Reign) {
         let sent_at = self.cluster.host.now();
         let (next_seq, drivers) = self.open_transactions();
+        let mut warrants = BTreeMap::new();
+        for (warrant, seq) in drivers.iter().filter_map(|driver| Some((driver.warrant.as_ref()?, driver.id.seq))) {
+            warrants.entry(&warrant.pin).or_insert_with(|| (warrant.clone(), Vec::new())).1.push(seq);
+        }
+        let warrants = warrants.into_values().collect();
         let open = drivers.into_iter().map(|driver| (driver.id.seq, driver.held(reign))).collect();
-        let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open });
+        let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open, warrants });
         match self.cluster.ask_until(&request, sent_at + LEASE / 2).await {
             Ok(Response::Renewed { aborted, is_outdated }) => {
                 let mut state = self.state.lock();

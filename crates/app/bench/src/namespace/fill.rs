@@ -91,7 +91,13 @@ impl NumberedFiles {
                 if renewed.elapsed() > RENEW_EVERY {
                     let reign = client.status().await?.reign;
                     client
-                        .request(&Request::Renew(Renewal { session, reign, next_seq: txn.seq, open: vec![] }))
+                        .request(&Request::Renew(Renewal {
+                            session,
+                            reign,
+                            next_seq: txn.seq,
+                            open: vec![],
+                            warrants: Vec::new(),
+                        }))
                         .await?;
                     renewed = Instant::now();
                 }

@@ -380,7 +380,7 @@ impl NodeBase {
         };
         let port = split_addr(&advertised_addr).map_or(port, |(_, port)| port);
         let listen_addr = with_port(flags.listen.as_deref().unwrap_or("0.0.0.0"), port);
-        let (revocations, tls) = (RevocationList::default(), Arc::new(network));
+        let (revocations, tls) = (RevocationList::new(&config.credentials), Arc::new(network));
         let network = revocations.guard(tls.clone());
         Ok((NodeBase { config, revocations, tls, network, listen_addr, advertised_addr }, visitors))
     }

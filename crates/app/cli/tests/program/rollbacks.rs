@@ -428,3 +428,18 @@ fn cut_commits_are_recovered_any_number_of_times_through_one_namenode() {
         recovered.iter().for_each(|folder| _ = cluster.sh(&format!("pactfs stat {folder}")));
     }
 }
+
+#[test]
+fn no_id_is_used_again_after_a_rollback_to_before_the_first_scheduler() {
+    let cluster = Cluster::stopped(ClusterShape { schedulers: 1, ..small() });
+    start_all_but(&cluster, &["sched1"]);
+    cluster.sh("pactfs mkdir /a; pactfs slurm-commands bin; pactfs cluster down --dir cluster");
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
+    let submit = || cluster.sh("bin/sbatch --parsable -D / -o /dev/null --hold --wrap true");
+    let lost = submit();
+    cluster.sh("echo given-up | pactfs put - /new; pactfs cluster down --dir cluster");
+    cluster.sh(RESTORE);
+    up_and_accept(&cluster);
+    assert_ne!(submit(), lost);
+}

@@ -20,7 +20,7 @@ use rustix::process::umask;
 
 use self::flags::Flags;
 use self::needs::Needs;
-use crate::environment::{EXPORT_VARIABLE, Environment, exported, starts_with};
+use crate::environment::{EXPORT_VARIABLE, Environment, JOBS_EXPORT_VARIABLE, exported, starts_with};
 use crate::flags::{CLUSTER_NAME, parse};
 use crate::login::Login;
 use crate::syntax::array;
@@ -92,6 +92,7 @@ fn spec(flags: &Flags, here: &Path, needs: Needs) -> Result<ScriptSpec> {
         counted: needs.counted,
         excluded: workers(&flags.exclude).context("--exclude")?,
         only_on,
+        or_on_size: None,
         begin_ms: flags.begin,
         time_limit: flags.time.flatten(),
         warning: flags.signal,
@@ -117,14 +118,13 @@ fn workers(list: &Option<String>) -> Result<Vec<NodeName>> {
 
 fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs: &Needs) -> Result<ScriptBody> {
     let outer = Vec::from_iter(JOBS_VARIABLES.split(' ').map(|start| format!("SLURM_{start}")));
-    // An outer job's list would give this one's steps that job's values.
-    if own.contains_key(std::ffi::OsStr::new("SLURM_JOB_ID")) {
-        own.remove(std::ffi::OsStr::new(EXPORT_VARIABLE));
-    }
+    // An outer job's list would give this one's steps that job's values. One that the user has set is meant.
+    let outer_list = own.remove(std::ffi::OsStr::new(JOBS_EXPORT_VARIABLE));
+    own.retain(|name, list| name != EXPORT_VARIABLE || Some(&*list) != outer_list.as_ref());
     own.retain(|name, _| !outer.iter().any(|start| starts_with(name, start)));
     let mut passed = exported(&own, &flags.export)?;
-    if !flags.export.eq_ignore_ascii_case("ALL") {
-        passed.entry(EXPORT_VARIABLE.into()).or_insert_with(|| flags.export.clone().into());
+    if !flags.export.eq_ignore_ascii_case("ALL") && !passed.contains_key(std::ffi::OsStr::new(EXPORT_VARIABLE)) {
+        passed.extend([EXPORT_VARIABLE, JOBS_EXPORT_VARIABLE].map(|name| (name.into(), flags.export.clone().into())));
     }
     let step = flags.array.as_ref().map(|spec| ("SLURM_ARRAY_TASK_STEP", array::step(&spec.indexes).into()));
     passed.extend(needs.variables.iter().chain(&step).map(|(name, number)| (name.into(), number.to_string().into())));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use pactfs_job_api::scripts::ScriptSpec;
+use pactfs_job_api::scripts::{ScriptSpec, WorkerSize};
 use pactfs_job_api::{Resources, WorkerStatus};
 
 use super::flags::Flags;
@@ -71,17 +71,18 @@ pub fn take_whole_worker(flags: &Flags, spec: &mut ScriptSpec, workers: &[Worker
     for &WorkerStatus { name, slots, memory_bytes, ref counted, .. } in workers {
         let is_allowed = !spec.excluded.contains(&name) && (spec.only_on.is_empty() || spec.only_on.contains(&name));
         let has_counted = spec.counted.iter().all(|(kind, &count)| counted.of(kind) >= count);
-        if is_allowed && has_counted && (Resources { cores: slots, memory_bytes }).holds(spec.needs) {
-            // Machines of one kind differ by a few pages.
-            by_size.entry((slots, memory_bytes >> 30)).or_default().push((name, memory_bytes));
+        let capacity = Resources { cores: slots, memory_bytes };
+        if is_allowed && has_counted && capacity.holds(spec.needs) {
+            by_size.entry(WorkerSize::of(capacity)).or_default().push((name, memory_bytes));
         }
     }
     let commonest = by_size.into_iter().max_by_key(|(_, alike)| alike.len());
-    let ((cores, _), alike) =
+    let (size, alike) =
         commonest.context("--exclusive and --mem=0 need a worker that suits the job, and none is up")?;
+    spec.or_on_size = spec.only_on.is_empty().then_some(size);
     spec.only_on = alike.iter().map(|&(name, _)| name).collect();
     if flags.exclusive {
-        spec.needs.cores = cores;
+        spec.needs.cores = size.cores;
     }
     if flags.mem == Some(0) {
         spec.needs.memory_bytes = alike.iter().map(|&(_, bytes)| bytes).min().unwrap_or(0);

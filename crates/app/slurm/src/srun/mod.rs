@@ -22,7 +22,6 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
 use pactfs_job_api::scripts::{ArrayTask, STEPS_VARIABLE, ScriptId, ScriptSpec, ScriptStatus};
 use rustix::fs::{Access, Mode, OFlags};
-use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::environment::{EXPORT_VARIABLE, Environment, exported_to_step, starts_with};
 use crate::flags::{one_node, positive};
@@ -135,10 +134,17 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     }
 }
 
-/// The step may get another `PATH`, or none. Relative entries go from `start`, where it will run.
+/// The step may get another `PATH`, or none. Relative entries go from `start`, where it will run, which is tried last.
 fn on_own_path(program: &OsString, start: &std::path::Path) -> PathBuf {
-    let folders = env::var_os("PATH").filter(|_| !program.as_encoded_bytes().contains(&b'/'));
-    let places = folders.iter().flat_map(env::split_paths).map(|folder| start.join(folder).join(program));
+    if program.as_encoded_bytes().contains(&b'/') {
+        return program.into();
+    }
+    let folders = env::var_os("PATH");
+    let places = folders
+        .iter()
+        .flat_map(env::split_paths)
+        .chain([PathBuf::new()])
+        .map(|folder| start.join(folder).join(program));
     let mut places = places.filter_map(|place| std::path::absolute(place).ok());
     places.find(|it| it.is_file() && rustix::fs::access(it, Access::EXEC_OK).is_ok()).unwrap_or_else(|| program.into())
 }
@@ -216,7 +222,7 @@ fn variable<T: FromStr>(name: &str) -> Option<T> {
     env::var(name).ok()?.parse().ok()
 }
 
-/// A core is held by binding an abstract socket of its name. The command inherits that, and the kernel frees it however it ends.
+/// A core is held by binding an abstract socket of its name. The kernel frees that however we end, and no step outlives us.
 fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
     let (account, run) = (rustix::process::getuid().as_raw(), variable("SLURM_RESTART_COUNT").unwrap_or(0));
     let bind = |core| {
@@ -227,7 +233,6 @@ fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
         let free = (0..variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted)).map(bind).filter(|bound| !is_taken(bound));
         let held = free.take(wanted as usize).collect::<io::Result<Vec<_>>>()?;
         if held.len() == wanted as usize {
-            held.iter().try_for_each(|socket| fcntl_setfd(socket, FdFlags::empty()))?;
             return Ok(held);
         }
         drop(held);

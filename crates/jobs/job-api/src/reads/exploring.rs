@@ -5,7 +5,8 @@
 //! on all that lies behind that name counts as read.
 //!
 //! Resuming asks less, since finished tasks would stop where they did. Only the names in the job's new folders count there: had
-//! others added one sooner, the folder would not have been missing.
+//! others added one sooner, the folder would not have been missing. The same goes for a folder that takes the place of one
+//! which a task had looked into.
 
 use std::collections::{BTreeMap, HashSet};
 

@@ -2,16 +2,17 @@
 //!
 //! The submitter can forge any record. That may mislead their own job, but must not fill the scheduler's memory.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Files, TrackedSnapshot};
 use pactfs_types::op::Kind;
-use pactfs_types::used_rows::{AttributesRow, NameRow, ReadRow, UsedRows};
+use pactfs_types::used_rows::{NameRow, ReadRow, UsedRows};
 use pactfs_types::{Format, FsPath, Position, Result, wire};
 use serde::de::DeserializeOwned;
 
 use super::TaskRows;
+use super::attribute_log::AttributeLog;
 use super::digests::Ask;
 use super::released::{Converter, Reads};
 use super::rows::{Commit, JobRows, Task};
@@ -30,8 +31,9 @@ pub struct History {
     tasks: Vec<Task>,
     pinned: BTreeSet<(Position, Source, ReadRow)>,
     shared: HashSet<Arc<ReadRow>>,
-    /// Each with its last commit. They are kept apart, in far less room than other rows take.
-    attributes: HashMap<AttributesRow, Position>,
+    attributes: AttributeLog,
+    /// The job's latest snapshot.
+    pinned_at: Position,
     filed: Vec<(Commit, [u8; 32])>,
     released: Vec<(Option<Commit>, Reads)>,
     bytes: usize,
@@ -48,6 +50,11 @@ enum Source {
 }
 
 impl History {
+    /// For a job whose latest snapshot has this position.
+    pub fn new(pinned_at: Position) -> Self {
+        Self { pinned_at, ..Self::default() }
+    }
+
     /// Adds one task's record, in either form. A map that has left its run on its worker has no `commit`.
     pub fn add(&mut self, (rows, released): (TaskRows, Reads), commit: Option<Commit>) {
         match (rows, commit) {
@@ -81,15 +88,7 @@ impl History {
             self.bytes += if self.pinned.insert((position, source, row)) { bytes } else { 0 };
         }
         let Some(commit) = commit else { return };
-        used.read.retain(|row| {
-            let ReadRow::Attributes(row) = row else { return true };
-            let last = self.attributes.entry(*row).or_insert_with(|| {
-                self.bytes += size_of::<(AttributesRow, Position)>();
-                commit.position
-            });
-            *last = commit.position.max(*last);
-            false
-        });
+        self.attributes.take(&mut used, commit.position, self.pinned_at);
         let share = |row: ReadRow| {
             self.bytes += size_of::<Arc<ReadRow>>();
             self.shared.get(&row).cloned().unwrap_or_else(|| {
@@ -136,8 +135,8 @@ impl History {
                 self.add_listed(task.used, pinned, Source::ReleasedData, commit);
             }
         }
-        rows.lacks_tasks = self.lacks_tasks;
-        self.attributes.drain().for_each(|(row, position)| rows.see(&ReadRow::Attributes(row), position));
+        (rows.lacks_tasks, rows.lacks_reads) = (self.lacks_tasks, rows.lacks_reads || self.attributes.is_full());
+        rows.attributes = self.attributes;
         rows.transactions = self.tasks.iter().map(|task| task.commit.txn).collect();
         let found = self.shared.iter().filter_map(|row| match &**row {
             ReadRow::Name(row) | ReadRow::Passed(row) if row.occupant.kind() == Some(Kind::Dir) => row.occupant.inode(),

@@ -13,11 +13,14 @@
 //! The map's rows form a tree, so each has a path. The [`Settled`] record keeps those paths with their values. Comparing it with
 //! the present takes only the submitter's rights, and serves "up to date", resuming and chains.
 
+mod attribute_log;
+mod counts;
 mod digests;
 mod exploring;
 #[cfg(test)]
 mod forged;
 mod history;
+mod old_records;
 mod permissions;
 mod redirecting;
 mod released;
@@ -59,16 +62,25 @@ pub enum TaskRows {
 
 impl TaskRows {
     /// Call it when the task's commands have ended. `txn` is its transaction, if it has used that.
+    /// It also gives the absolute targets of the links that the task has made.
     pub async fn collect(
         txn: Option<&Transaction>,
         snapshots: Vec<ReadRow>,
         data: Option<&TrackedSnapshot>,
-    ) -> Result<Self> {
-        let used = if let Some(txn) = txn { txn.used_rows().await? } else { Some(UsedRows::default()) };
+    ) -> Result<(Self, Vec<String>)> {
+        let mut used = if let Some(txn) = txn { txn.used_rows().await? } else { Some(UsedRows::default()) };
+        let mut targets = Vec::new();
+        if let Some(used) = &mut used {
+            used.read.retain_mut(|row| {
+                let ReadRow::LinkTarget(target) = row else { return true };
+                targets.push(std::mem::take(target));
+                false
+            });
+        }
         let pinned = if let Some(data) = data { data.rows_read().await? } else { Some(Vec::new()) };
-        let Some((mut used, pinned)) = used.zip(pinned) else { return Ok(Self::TooMany) };
+        let Some((mut used, pinned)) = used.zip(pinned) else { return Ok((Self::TooMany, targets)) };
         used.read.extend(snapshots);
         let is_empty = used == UsedRows::default() && pinned.is_empty();
-        Ok(if is_empty { Self::None } else { Self::Listed { used: Box::new(used), pinned } })
+        Ok((if is_empty { Self::None } else { Self::Listed { used: Box::new(used), pinned } }, targets))
     }
 }

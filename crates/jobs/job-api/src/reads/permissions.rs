@@ -1,13 +1,14 @@
 //! Modes, owners and extended attributes. They are read when a job ends, and compared with what its snapshot and its tasks' transactions had.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use pactfs_client::{Aspect, Look};
-use pactfs_types::op::{Answer, Op, Stat};
-use pactfs_types::used_rows::{AttributesRow, InodeChange, attributes_digest, permissions_digest};
-use pactfs_types::{FsPath, InodeId, Result};
+use pactfs_types::op::{Answer, Kind, Op, Stat};
+use pactfs_types::used_rows::{InodeChange, attributes_digest, permissions_digest};
+use pactfs_types::{FsPath, InodeId, Position, Result};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
 use super::digests::{Ask, Digest, NOTHING, each, find, hash};
 use super::rows::JobRows;
 
@@ -43,84 +44,72 @@ pub(super) fn paths_among<'a>(expected: impl IntoIterator<Item = &'a (Look, Dige
     expected.into_iter().filter_map(path).collect()
 }
 
-/// A digest of each path's permissions and extended attributes, or [`NOTHING`] if it is missing.
-pub(super) async fn attributes(files: &impl Ask, paths: &[FsPath]) -> Result<Vec<Digest>> {
-    let mut digests = Vec::with_capacity(paths.len());
-    find(files, paths, |_, found| digests.push(found.as_ref().map_or(NOTHING, permissions))).await?;
-    for (paths, digests) in paths.chunks(XATTRS_AT_ONCE).zip(digests.chunks_mut(XATTRS_AT_ONCE)) {
+/// All of an inode that its name and its bytes do not tell.
+#[derive(Clone, Copy)]
+pub(super) struct Attributes {
+    pub inode: InodeId,
+    pub kind: Kind,
+    permissions: Digest,
+    /// Of its permissions and its extended attributes.
+    pub digest: Digest,
+    pub counts: Counts,
+}
+
+/// Those of what has each path, if anything does.
+pub(super) async fn attributes(files: &impl Ask, paths: &[FsPath]) -> Result<Vec<Option<Attributes>>> {
+    let mut all = Vec::with_capacity(paths.len());
+    find(files, paths, |_, found| {
+        all.push(found.ok().map(|stat| {
+            let digest = permissions(&stat);
+            Attributes { inode: stat.inode, kind: stat.kind, permissions: digest, digest, counts: Counts::of(&stat) }
+        }));
+    })
+    .await?;
+    for (paths, some) in paths.chunks(XATTRS_AT_ONCE).zip(all.chunks_mut(XATTRS_AT_ONCE)) {
         let answers = each(files, paths.iter().map(|path| Op::ReadXattrs { path: path.clone() }).collect()).await?;
-        for (digest, answer) in digests.iter_mut().zip(answers) {
-            if let Ok(Answer::Xattrs(xattrs)) = answer {
-                *digest = attributes_digest(*digest, &xattrs);
+        for (found, answer) in some.iter_mut().zip(answers) {
+            if let (Some(found), Ok(Answer::Xattrs(xattrs))) = (found, answer) {
+                found.digest = attributes_digest(found.permissions, &xattrs);
             }
         }
     }
-    Ok(digests)
-}
-
-/// The [`permissions`] and the [`attributes`] of what has each path.
-async fn by_inode(files: &impl Ask, paths: &[FsPath]) -> Result<HashMap<InodeId, (Digest, Digest)>> {
-    let (digests, mut all) = (attributes(files, paths).await?, HashMap::new());
-    find(files, paths, |index, found| all.extend(found.ok().map(|it| (it.inode, (permissions(&it), digests[index])))))
-        .await?;
     Ok(all)
 }
 
-/// The attributes that one file or folder has had while a job ran.
-#[derive(Default)]
-struct Values {
-    found: BTreeSet<u64>,
-    own: BTreeSet<u64>,
-}
-
-impl Values {
-    /// If only the job has changed them, all but the first are its own, and so is the last.
-    fn are_mixed(&self, pinned: Option<u64>, now: u64) -> bool {
-        let all = BTreeSet::from_iter(self.found.iter().copied().chain(pinned).chain([now]));
-        all.difference(&self.own).count() > 1 || !(self.own.is_empty() || self.own.contains(&now))
-    }
-}
-
 impl JobRows {
-    pub(super) fn own_attribute_changes(&self) -> BTreeSet<AttributesRow> {
-        self.attributes.iter().filter(|row| row.found != row.left).copied().collect()
-    }
-
-    /// The first of `paths` whose [`attributes`], which are these now, others have changed since the job's snapshot.
+    /// The first of `paths` whose attributes, which are these now, others have changed since the job's snapshot.
     pub(super) async fn first_with_new_attributes(
         &self,
         now: &impl Ask,
-        pinned: &impl Ask,
+        (pinned, pinned_at): (&impl Ask, Position),
         paths: &[FsPath],
-        attributes_now: &[Digest],
+        present: &[Option<Attributes>],
     ) -> Result<Option<FsPath>> {
-        let (mut values, mut present) = (HashMap::<_, Values>::new(), Vec::with_capacity(paths.len()));
-        for &AttributesRow { inode, found, left } in &self.attributes {
-            let values = values.entry(inode).or_default();
-            values.found.insert(found);
-            values.own.extend((left != found).then_some(left));
-        }
-        find(now, paths, |index, found| present.extend(found.ok().map(|it| (index, it.inode, permissions(&it)))))
-            .await?;
-        let mut then = by_inode(pinned, paths).await?;
+        let by_inode = |all: Vec<Option<Attributes>>| all.into_iter().flatten().map(|it| (it.inode, it));
+        let present = Vec::from_iter(present.iter().enumerate().filter_map(|(index, it)| Some((index, it.as_ref()?))));
+        let mut then = HashMap::<_, _>::from_iter(by_inode(attributes(pinned, paths).await?));
         // The job may have moved the others.
-        let unknown =
-            present.iter().filter(|(_, it, _)| !(then.contains_key(it) || self.transactions.contains(&it.txn)));
+        let unknown = present
+            .iter()
+            .filter(|(_, it)| !(then.contains_key(&it.inode) || self.transactions.contains(&it.inode.txn)));
         for some in Vec::from_iter(unknown).chunks(XATTRS_AT_ONCE) {
-            let finding = some.iter().map(|&&(index, inode, _)| Op::Find { inode, seen_at: paths[index].clone() });
+            let finding = some.iter().map(|(index, it)| Op::Find { inode: it.inode, seen_at: paths[*index].clone() });
             let place = |answer| if let Ok(Answer::Path(place)) = answer { Some(place) } else { None };
             let places = Vec::from_iter(each(pinned, finding.collect()).await?.into_iter().filter_map(place));
-            then.extend(by_inode(pinned, &places).await?);
+            then.extend(by_inode(attributes(pinned, &places).await?));
         }
-        let is_new = |&(index, inode, permissions_now): &(usize, InodeId, Digest)| match values.get(&inode) {
-            Some(values) => values.are_mixed(then.get(&inode).map(|then| then.1.0), attributes_now[index].0),
-            // Before format 6 a task recorded only the greatest kind of its changes, and one of extended attributes as one of times.
-            None => then.get(&inode).filter(|then| then.1 != attributes_now[index]).is_some_and(|&(then, _)| {
-                let least = if then == permissions_now { InodeChange::Times } else { InodeChange::Permissions };
-                self.rounds.last().and_then(|round| round.inodes.get(&inode)) < Some(&least)
-            }),
-        };
-        Ok(present.into_iter().find(is_new).map(|(index, ..)| paths[index].clone()))
+        for &(index, now) in &present {
+            let then = then.get(&now.inode);
+            let has_same_permissions = then.is_some_and(|then| then.permissions == now.permissions);
+            let least = if has_same_permissions { InodeChange::Times } else { InodeChange::Permissions };
+            if !self.attributes.explains(now.inode, then.map(|then| then.digest.0), now.digest.0, least) {
+                return Ok(Some(paths[index].clone()));
+            }
+            tokio::task::consume_budget().await;
+        }
+        let counts =
+            present.iter().map(|&(index, it)| (index, it.inode, then.get(&it.inode).map(|it| it.counts), it.counts));
+        Ok(self.first_with_new_counts(now, pinned_at, counts.collect()).await?.map(|index| paths[index].clone()))
     }
 
     /// Adds to `own` those that the round which has just failed has set.

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Look};
 use pactfs_types::op::{Op, SYSTEM_FOLDER, Stat};
-use pactfs_types::used_rows::{AttributesRow, BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
+use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
 use pactfs_types::{ErrorKind, FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
 
+use super::attribute_log::AttributeLog;
 use super::digests::{Ask, Digest, NOTHING, each, find};
 
 /// A task's transaction.
@@ -44,7 +45,7 @@ pub struct JobRows {
     /// Each with whether others have changed it between two tasks.
     pub(super) notes: HashMap<InodeId, (Digest, bool)>,
     /// Those of the last round's tasks.
-    pub(super) attributes: HashSet<AttributesRow>,
+    pub(super) attributes: AttributeLog,
     /// Answers that the job itself cannot change.
     pub(super) carried: BTreeSet<(Look, Digest)>,
     /// The files and folders that have lost a name, in order.
@@ -98,6 +99,8 @@ pub(super) struct Slot {
     pub unexplored_since: Option<Position>,
     /// Whether nothing had the name before such a write.
     pub was_missed: bool,
+    /// Whether such a write took the name from something that a task had looked into.
+    pub was_seen: bool,
 }
 
 #[derive(Default)]
@@ -126,6 +129,10 @@ fn share(row: &NameRow, occupant: Occupant) -> Digest {
 }
 
 impl Folder {
+    fn is_looked_into(&self) -> bool {
+        self.rest.is_some() || self.names.values().any(|slot| slot.is_looked_at)
+    }
+
     pub fn listing(&self) -> Option<Digest> {
         self.rest.map(|rest| rest + self.known)
     }
@@ -313,9 +320,10 @@ impl JobRows {
                 let (known, is_mixed) = self.notes.entry(*inode).or_insert((Wrapping(*note), false));
                 *is_mixed |= known.0 != *note;
             }
-            ReadRow::Attributes(row) => {
-                let is_of_last_round = self.rounds.last().is_none_or(|round| round.pinned_at < position);
-                self.attributes.extend(is_of_last_round.then_some(*row));
+            // The [`AttributeLog`] has taken those of a record that is not forged.
+            ReadRow::Attributes(_) | ReadRow::Began(_) | ReadRow::Counts { .. } | ReadRow::LinkTarget(_) => {}
+            ReadRow::SnapshotRights { snapshot, path, rights } => {
+                self.carried.insert((Look::SnapshotRights(snapshot.clone(), path.clone()), Wrapping(*rights)));
             }
             ReadRow::Snapshots(name, sum) => _ = self.carried.insert((Look::Snapshot(name.clone()), Wrapping(*sum))),
         }
@@ -408,10 +416,16 @@ impl JobRows {
         self.folders.entry(row.folder).or_default().has_lost_name_to_job |=
             share(row, before) != NOTHING && before.kind() != row.occupant.kind();
         let is_listed = self.folders[&row.folder].rest.is_some();
+        let is_looked_into = match before {
+            Occupant::Folder(old) => self.folders.get(&old).is_some_and(Folder::is_looked_into),
+            // Nothing tells how far a walk has gone through a link, or would have through a file.
+            other => other != Occupant::Nothing,
+        };
         let slot = self.set(row);
         if (slot.is_looked_at && !(slot.looks == 1 && task.has_missed_only_to_make(row))) || is_listed {
             slot.unexplored_since.get_or_insert(task.commit.position);
             slot.was_missed |= before == Occupant::Nothing;
+            slot.was_seen |= is_looked_into && slot.is_looked_at;
         }
         (slot.is_own, slot.written) = (true, Some(row.occupant));
         slot
@@ -497,6 +511,7 @@ impl JobRows {
             may_be_merged: false,
             unexplored_since: None,
             was_missed: false,
+            was_seen: false,
         };
         self.folders.entry(row.folder).or_default().names.entry(row.name.clone()).or_insert(unknown)
     }

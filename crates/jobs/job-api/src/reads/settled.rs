@@ -1,17 +1,18 @@
 //! The record of an ended job's reads: paths, with the answers that they must go on having.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::format::Since;
-use pactfs_types::op::{Kind, Stat};
+use pactfs_types::op::Kind;
 use pactfs_types::site::SITE_SETTING;
 use pactfs_types::used_rows::AttributesRow;
-use pactfs_types::{FsPath, Result};
+use pactfs_types::{FsPath, InodeId, Result};
 use serde::{Deserialize, Serialize};
 
+use super::counts::Counts;
 use super::digests::{Ask, Digest, NOTHING, Thing, answers, find, is_listing};
-use super::permissions::{attributes, paths_among};
+use super::permissions::{Attributes, attributes, paths_among};
 use super::redirecting::Redirecting;
 
 /// The most memory for the paths in one record.
@@ -39,26 +40,46 @@ pub struct Settled {
     /// The changes of attributes that its own tasks made. To the jobs before it in its chain, those to folders are no changes.
     #[serde(with = "Since::<6>")]
     pub(super) own_attributes: BTreeSet<AttributesRow>,
+    /// Those of the same paths as `attributes`, as publication leaves them.
+    #[serde(with = "Since::<7>")]
+    pub(super) counts: Vec<Option<Counts>>,
+    /// The links that its own tasks added to each file, or took away. They are no changes to the jobs before it either.
+    #[serde(with = "Since::<7>")]
+    pub(super) own_links: BTreeMap<InodeId, i64>,
 }
 
 /// The changes of attributes that the later jobs of a chain have made.
 #[derive(Default)]
-pub struct LaterJobs(BTreeSet<AttributesRow>);
+pub struct LaterJobs {
+    attributes: BTreeSet<AttributesRow>,
+    links_gained: BTreeMap<InodeId, i64>,
+}
 
 impl LaterJobs {
     pub fn add(&mut self, job: Settled) {
-        let room = (BYTES_MAX / PATH_OVERHEAD_BYTES).saturating_sub(self.0.len());
-        self.0.extend(job.own_attributes.into_iter().take(room));
+        let room = |taken| (BYTES_MAX / PATH_OVERHEAD_BYTES).saturating_sub(taken);
+        self.attributes.extend(job.own_attributes.into_iter().take(room(self.attributes.len())));
+        for (inode, gained) in job.own_links.into_iter().take(room(self.links_gained.len())) {
+            let all = self.links_gained.entry(inode).or_default();
+            *all = all.saturating_add(gained);
+        }
     }
 
     /// Whether it is a folder, and they alone have taken its attributes from `then` to `now`.
-    fn have_changed(&self, &Stat { inode, kind, .. }: &Stat, then: Digest, now: Digest) -> bool {
+    fn have_changed(&self, &Attributes { inode, kind, digest: now, .. }: &Attributes, then: Digest) -> bool {
         let (mut unseen, mut reached) = (vec![then.0], BTreeSet::new());
         while let Some(found) = unseen.pop() {
             let [least, most] = [0, u64::MAX].map(|left| AttributesRow { inode, found, left });
-            unseen.extend(self.0.range(least..=most).map(|row| row.left).filter(|&it| reached.insert(it)));
+            unseen.extend(self.attributes.range(least..=most).map(|row| row.left).filter(|&it| reached.insert(it)));
         }
         kind == Kind::Dir && reached.contains(&now.0)
+    }
+
+    /// Whether they account for any difference of the counts. They may have replaced links of their earlier runs.
+    fn have_counted(&self, now: &Attributes, then: Counts) -> bool {
+        let gained = self.links_gained.get(&now.inode).copied().unwrap_or_default();
+        let more = i64::from(now.counts.links) - i64::from(then.links);
+        now.counts.storage == then.storage && (gained.min(0)..=gained.max(0)).contains(&more)
     }
 }
 
@@ -99,6 +120,9 @@ impl Settled {
                 (path.to_string(), if is_listing(*aspect) { "listed" } else { "looked at" })
             }
             Some(Look::Snapshot(Some(name))) => (format!("the snapshot {name:.200}"), "read"),
+            Some(Look::SnapshotRights(name, path)) => {
+                (format!("who may read {path} in the snapshot {name:.200}"), "met")
+            }
             Some(Look::Snapshot(None)) => ("the list of snapshots".to_owned(), "read"),
             None => match self.first_diverted(files, accepted).await? {
                 Some(path) => (path.to_string(), "wrote to"),
@@ -112,7 +136,9 @@ impl Settled {
     async fn compare_attributes(&self, files: &impl Ask, later: &LaterJobs) -> Result<Option<String>> {
         let changed = self.mixed_attributes.clone().or(self.first_with_other_attributes(files, &[], later).await?);
         Ok(changed.map(|path| {
-            format!("{path} has changed its mode, owner or extended attributes, which a task may have seen")
+            format!(
+                "{path} has changed its mode, owner, extended attributes, links or copies, which a task may have seen"
+            )
         }))
     }
 
@@ -123,18 +149,16 @@ impl Settled {
         later: &LaterJobs,
     ) -> Result<Option<FsPath>> {
         let paths = if self.attributes.is_empty() { Vec::new() } else { paths_among(&self.expected) };
-        let all = self.attributes.iter().zip(attributes(files, &paths).await?).zip(paths);
-        // A path that is missing on either side is judged by its name.
-        let differ = |then: Digest, now: Digest| then != now && ![then, now].contains(&NOTHING);
-        let (digests, paths): (Vec<_>, Vec<_>) =
-            all.filter(|((then, now), path)| differ(**then, *now) && !accepted.contains(path)).unzip();
-        let mut first = None;
-        find(files, &paths, |index, found| {
-            let (&then, now) = digests[index];
-            first = first.or((!found.is_ok_and(|stat| later.have_changed(&stat, then, now))).then_some(index));
-        })
-        .await?;
-        Ok(first.map(|index| paths[index].clone()))
+        let present = attributes(files, &paths).await?;
+        let has_changed = |(index, path): &(usize, FsPath)| {
+            // A path that is missing on either side is judged by its name.
+            let (Some(&then), Some(now)) = (self.attributes.get(*index), &present[*index]) else { return false };
+            let counts = self.counts.get(*index).copied().flatten();
+            let is_as_then = (then == now.digest || later.have_changed(now, then))
+                && counts.is_none_or(|then| later.have_counted(now, then));
+            !(is_as_then || then == NOTHING || accepted.contains(path))
+        };
+        Ok(paths.into_iter().enumerate().find(has_changed).map(|(_, path)| path))
     }
 
     /// Counts the attributes that changed between the job's `failure` and its resuming. `pinned` shows its new snapshot.

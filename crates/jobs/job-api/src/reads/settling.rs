@@ -12,9 +12,10 @@ use pactfs_types::site::SITE_SETTING;
 use pactfs_types::used_rows::{NameRow, Occupant};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
+use super::counts::{Counts, count_names};
 use super::digests::{Ask, NOTHING, Thing, each, find, hash, way_to};
 use super::exploring::{Exploration, new_parents};
-use super::permissions::{attributes, paths_among};
+use super::permissions::{Attributes, attributes, paths_among};
 use super::rows::{Folder, JobRows, Slot};
 use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES, Settled, is_accepted};
 
@@ -89,9 +90,19 @@ impl JobRows {
             }
         }
         let paths = paths_among(&record.expected);
-        record.attributes = attributes(now, &paths).await?;
-        record.mixed_attributes = self.first_with_new_attributes(now, pinned, &paths, &record.attributes).await?;
-        Ok(Settled { output, own_attributes: self.own_attribute_changes(), ..record })
+        let present = attributes(now, &paths).await?;
+        record.mixed_attributes = self.first_with_new_attributes(now, (pinned, pinned_at), &paths, &present).await?;
+        record.attributes = present.iter().map(|it| it.map_or(NOTHING, |it| it.digest)).collect();
+        // Publication takes away the names in the old output.
+        let linked = present.iter().flatten().filter(|it| it.counts.links > 1).map(|it| it.inode);
+        let doomed = count_names(now, Vec::from_iter(output.clone()), linked).await?;
+        let lasting = |it: &Attributes| Counts {
+            links: it.counts.links.saturating_sub(doomed.get(&it.inode).copied().unwrap_or_default()),
+            ..it.counts
+        };
+        record.counts = present.iter().map(|it| it.as_ref().map(lasting)).collect();
+        let own_links = self.attributes.links_gained.clone();
+        Ok(Settled { output, own_attributes: self.attributes.own_changes(), own_links, ..record })
     }
 
     fn has_met_link(&self) -> bool {
@@ -162,6 +173,7 @@ impl JobRows {
                 }
                 if let (Occupant::Folder(_) | Occupant::Link(_), Some(since)) = (occupant, slot.unexplored_since)
                     && (output.is_some()
+                        || (slot.was_seen && matches!(occupant, Occupant::Folder(_)))
                         || (slot.was_missed && occupant.inode().is_some_and(|it| self.transactions.contains(&it.txn))))
                 {
                     tree.unexplored.push((path.clone(), since));
@@ -266,6 +278,6 @@ impl JobRows {
 fn renamed(look: &Look, rename: impl Fn(&FsPath) -> Option<FsPath>) -> Look {
     match look {
         Look::At(path, aspect) => Look::At(rename(path).unwrap_or_else(|| path.clone()).without_final_slash(), *aspect),
-        Look::Snapshot(_) => look.clone(),
+        Look::Snapshot(_) | Look::SnapshotRights(..) => look.clone(),
     }
 }

@@ -2,21 +2,23 @@
 //!
 //! The model knows nothing of records. It runs the same commands again, and compares what they print. `SEEDS=N` runs more seeds.
 
+mod attributes;
+
 use std::sync::Arc;
 
 use pactfs_client::{EarlierRound, Files};
 use pactfs_namespace::{Sequencer, Snapshot, Transaction};
 use pactfs_store::Store;
-use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Op, Removal, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, AttributeChange, Detail, IfExists, Kind, Op, Removal, Stat, Step, StepResult};
 use pactfs_types::used_rows::{ReadRow, UsedRows};
-use pactfs_types::{FilesystemId, FsPath, Position, Result, SessionId, TaskLabel, TxnId, User};
+use pactfs_types::{FilesystemId, Formats, FsPath, Position, Result, SessionId, TaskLabel, TxnId, User};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::digests::Ask;
-use super::{Commit, Ending, History, JobRows, Reads, TaskRows};
+use super::{Commit, Ending, History, JobRows, LaterJobs, Reads, TaskRows};
 use crate::job::{JobId, Term};
 
 /// Each size stands for some bytes.
@@ -45,6 +47,8 @@ struct World {
 struct Shell {
     txn: Open,
     printed: Vec<String>,
+    /// After the command `verbose`.
+    shows_attributes: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +63,8 @@ enum Event {
     /// The job is published.
     End,
     Fail,
+    /// The next job of a chain begins.
+    Next,
 }
 
 fn path(name: &str) -> FsPath {
@@ -76,7 +82,12 @@ impl Shell {
     }
 
     fn print(&mut self, op: Op) {
-        let describe = |stat: &Stat| format!("{:?} {} {:?}", stat.kind, stat.size, stat.target);
+        let shows_attributes = self.shows_attributes;
+        let describe = |stat: &Stat| {
+            let links = if stat.kind == Kind::File { stat.links } else { 1 };
+            let attributes = shows_attributes.then_some((stat.mode, links, stat.copies));
+            format!("{:?} {} {:?} {attributes:?}", stat.kind, stat.size, stat.target)
+        };
         let text = match self.step(vec![op]).map(|mut answers| answers.remove(0)) {
             Ok(Answer::Stat(stat)) => describe(&stat),
             Ok(Answer::Listing(page)) => {
@@ -106,6 +117,10 @@ impl Shell {
                     });
                     continue;
                 }
+                "verbose" => {
+                    self.shows_attributes = true;
+                    continue;
+                }
                 "put" => vec![
                     make(&at.parent().unwrap()),
                     Op::Create { path: at.clone(), if_exists: IfExists::Truncate, mode: None },
@@ -113,7 +128,14 @@ impl Shell {
                 ],
                 "chmod" => vec![Op::SetAttributes {
                     path: at,
-                    change: AttributeChange { mode: Some(0o444), ..Default::default() },
+                    change: AttributeChange {
+                        mode: Some(words.get(2).map_or(0o444, |it| u16::from_str_radix(it, 8).unwrap())),
+                        ..Default::default()
+                    },
+                }],
+                "set-copies" => vec![Op::SetAttributes {
+                    path: at,
+                    change: AttributeChange { copies: words[2].parse().ok(), ..Default::default() },
                 }],
                 "mkdir" => vec![Op::Mkdir { path: at, parents: false, mode: None }],
                 "rm" => vec![Op::Remove { path: at, what: Removal::FileOrEmptyFolder }],
@@ -134,6 +156,8 @@ impl World {
         let store = Store::in_memory();
         let mut world = Self { sequencer: Sequencer::new(store.clone()), store, transactions: 0 };
         world.sequencer.draft(0).format(FilesystemId(1), 3);
+        world.decide();
+        world.sequencer.draft(0).raise_format(Formats::KNOWN.newest);
         world.decide();
         world.run(&format!("{START}; {before}"));
         world
@@ -159,7 +183,7 @@ impl World {
     }
 
     fn start(&mut self, position: Position, script: &str) -> Shell {
-        let mut shell = Shell { txn: self.at(position), printed: Vec::new() };
+        let mut shell = Shell { txn: self.at(position), printed: Vec::new(), shows_attributes: false };
         shell.run(script);
         shell
     }
@@ -214,8 +238,9 @@ async fn fold(tasks: &[(TaskRows, Option<Commit>)], swaps: &[(Position, ReadRow)
 
 /// Says why the job is stale, if it is, and gives the events in an order that has one task at a time.
 async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
-    let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), None);
-    let pin = world.commit(Op::Mkdir { path: KEPT.parse().unwrap(), parents: true, mode: None });
+    let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), Vec::new());
+    let begin = |world: &mut World| world.commit(Op::Mkdir { path: KEPT.parse().unwrap(), parents: true, mode: None });
+    let mut pin = begin(&mut world);
     let mut swaps = Vec::new();
     for event in events {
         match event {
@@ -241,23 +266,30 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
                 let output: FsPath = "/out".parse().unwrap();
                 let ending =
                     Ending { output: matches!(event, Event::End).then_some(&output), pinned_at: pin, accepted: &[] };
-                settled = Some(rows.settle(&world.now(), &world.at(pin), ending).await.unwrap());
+                settled.push(rows.settle(&world.now(), &world.at(pin), ending).await.unwrap());
                 world.commit(Op::Remove { path: KEPT.parse().unwrap(), what: Removal::Tree });
             }
+            Event::Next => (pin, tasks) = (begin(&mut world), Vec::new()),
         }
         order.push(event.clone());
     }
-    (settled.unwrap().compare(&world.now(), &[]).await.unwrap(), order)
+    let (mut later, mut why) = (LaterJobs::default(), None);
+    while let Some(job) = settled.pop().filter(|_| why.is_none()) {
+        why = job.compare_before(&world.now(), &[], &later).await.unwrap();
+        later.add(job);
+    }
+    (why, order)
 }
 
 /// The lines that the job's tasks print.
 fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> Vec<String> {
-    let (pin, mut printed) = (world.store.applied(), Vec::new());
+    let (mut pin, mut printed) = (world.store.applied(), Vec::new());
     for event in events {
         match event {
             Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
             Event::Data(script) => printed.extend(world.start(pin, script).printed),
             Event::Other(script) => _ = world.run(script),
+            Event::Next => pin = world.store.applied(),
             Event::Resume | Event::End | Event::Fail => {}
         }
     }
@@ -282,6 +314,8 @@ fn must_be_stale(before: &str, order: &[Event]) -> bool {
 struct Dice {
     random: StdRng,
     files: Vec<&'static str>,
+    /// Whether it also changes modes and copies.
+    has_attributes: bool,
 }
 
 impl Dice {
@@ -302,7 +336,10 @@ impl Dice {
     }
 
     fn write(&mut self) -> String {
-        match self.random.random_range(0..14) {
+        match self.random.random_range(0..if self.has_attributes { 24 } else { 14 }) {
+            14..20 => format!("chmod {} {}", self.file(), self.pick(&["644", "755", "700"])),
+            20..22 => format!("chmod {} {}", self.pick(&FOLDERS), self.pick(&["755", "700"])),
+            22.. => format!("set-copies {} {}", self.file(), self.pick(&["2", "3"])),
             0..3 => format!("put {} {}", self.file(), self.random.random_range(10..1_000_000)),
             3 => format!("rm {}", self.file()),
             4..8 => format!("{} {} {}", self.pick(&["mv", "mv", "ln", "cp", "cp-r"]), self.file(), self.file()),
@@ -315,14 +352,16 @@ impl Dice {
 
     fn script(&mut self, commands_max: usize, reads: f64) -> String {
         let count = self.random.random_range(1..=commands_max);
-        Vec::from_iter((0..count).map(|_| if self.random.random_bool(reads) { self.read() } else { self.write() }))
-            .join("; ")
+        let first = self.has_attributes.then(|| "verbose".to_owned());
+        let commands = (0..count).map(|_| if self.random.random_bool(reads) { self.read() } else { self.write() });
+        Vec::from_iter(first.into_iter().chain(commands)).join("; ")
     }
 
     /// With what is done before the job is submitted.
     fn story(seed: u64, is_disturbed: bool) -> (String, Vec<Event>) {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut dice = Self { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random };
+        let mut dice =
+            Self { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random, has_attributes: false };
         let mut events = Vec::new();
         for _ in 0..dice.random.random_range(1..5) {
             events.push(match dice.random.random_range(0..8) {
@@ -373,7 +412,7 @@ async fn a_random_job_that_nobody_disturbs_can_be_resumed() {
     let mut wrong = Vec::new();
     for seed in seeds() {
         let (before, mut story) = Dice::story(seed, false);
-        let mut dice = Dice { random: StdRng::seed_from_u64(!seed), files: FILES.to_vec() };
+        let mut dice = Dice { random: StdRng::seed_from_u64(!seed), files: FILES.to_vec(), has_attributes: false };
         let mut tidying = || format!("{}; rm-r {}", dice.script(3, 0.3), dice.pick(&FOLDERS));
         story.pop();
         story.extend([Event::Tasks(vec![tidying(), tidying()]), Event::Fail]);
@@ -388,7 +427,8 @@ async fn a_random_job_is_not_resumed_if_others_changed_what_it_had_read_before_i
     let (mut wrong, mut changed, mut resumed) = (Vec::new(), 0, 0);
     for seed in seeds() {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut dice = Dice { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random };
+        let mut dice =
+            Dice { files: FILES.choose_multiple(&mut random, 4).copied().collect(), random, has_attributes: false };
         let (first, reading, other) = (dice.script(3, 0.3), dice.script(4, 1.0), dice.script(2, 0.0));
         let [one, two] = [(); 2].map(|()| dice.pick(&FOLDERS));
         let removing = format!("{}; rm-r {one}; rm-r {two}; rm-r d", dice.script(2, 0.7));
@@ -416,7 +456,7 @@ async fn a_random_job_that_is_resumed_on_other_folders_is_stale_if_it_would_read
     ];
     let (mut wrong, mut spared) = (Vec::new(), 0);
     for seed in seeds() {
-        let mut dice = Dice { random: StdRng::seed_from_u64(seed), files: FILES.to_vec() };
+        let mut dice = Dice { random: StdRng::seed_from_u64(seed), files: FILES.to_vec(), has_attributes: false };
         let [first, then] = [(); 2].map(|()| Event::Tasks(vec![dice.script(3, 0.75)]));
         let swapping = Event::Other(format!("{}; {}", dice.pick(&SWAPS), dice.script(1, 0.6)));
         let mut story = vec![first, swapping, Event::Resume, then, Event::End];

@@ -23,11 +23,11 @@ mod status;
 
 pub use protocol::{ScriptAction, ScriptPage, ScriptRequest, ScriptResponse};
 pub use run::{
-    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, RELAY_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptOrder, ScriptRun,
-    ScriptRunId, ScriptUpdate, ScriptVerdict,
+    KEPT_SIGNALS_MAX, KILL_WAIT, LOGIN_MOUNTS_VARIABLE, RELAY_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptOrder,
+    ScriptRun, ScriptRunId, ScriptUpdate, ScriptVerdict,
 };
 pub use spec::{
     ARRAY_SIZE_MAX, ArraySpec, Condition, Dependencies, Dependency, SCRIPT_BYTES_MAX, ScriptBody, ScriptId, ScriptRef,
-    ScriptSignal, ScriptSpec, SignalTarget, Warning,
+    ScriptSignal, ScriptSpec, SignalTarget, Warning, WorkerSize,
 };
 pub use status::{ArrayTask, MIN_JOB_AGE, PendingReason, ScriptExit, ScriptFilter, ScriptState, ScriptStatus};

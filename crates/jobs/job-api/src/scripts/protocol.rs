@@ -42,12 +42,14 @@ pub enum ScriptResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScriptAction {
     Cancel,
-    /// It is sent at most once, and is lost if the scheduler loses touch with the worker just then.
+    /// Before format 7 it is sent only once, and is lost if the scheduler loses touch with the worker just then.
     Signal(ScriptSignal),
     Hold,
     Release,
     /// Stops a running script, and runs it again.
     Requeue,
+    /// What the scheduler makes of `Signal`. It is kept with the run, and sent again whenever its worker enrols. Since format 7.
+    KeptSignal(ScriptSignal),
 }
 
 /// Where a listing goes on. Since format 4.

@@ -46,10 +46,14 @@ pub enum ScriptOrder {
     Run(Arc<ScriptRun>),
     /// Send TERM, and KILL after [`KILL_WAIT`]. Commit what it wrote, unless it is atomic, and report its end. It may come twice.
     Stop(ScriptRunId),
-    Signal(ScriptRunId, ScriptSignal),
+    /// If it has an id, it may come twice, and counts once.
+    Signal(ScriptRunId, ScriptSignal, #[serde(with = "pactfs_types::format::Since::<7>")] Option<u64>),
     /// Its warrant has ended. Kill whatever is left of it, and forget it.
     Release(ScriptRunId),
 }
+
+/// So many of a run's last signals are kept for a worker that is out of touch.
+pub const KEPT_SIGNALS_MAX: usize = 64;
 
 /// All that a worker needs to run a script. The worker keeps its time limit, and sends its warning. Since format 4.
 #[derive(Clone, Debug, Serialize, Deserialize)]

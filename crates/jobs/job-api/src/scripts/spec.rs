@@ -67,6 +67,23 @@ pub struct ScriptSpec {
     pub stderr: String,
     /// Whether those files are appended to. Otherwise each run empties them first.
     pub append: bool,
+    /// A worker of this size will do as well as those of `only_on`, which then are those that were up when it was submitted.
+    #[serde(with = "pactfs_types::format::Since::<7>")]
+    pub or_on_size: Option<WorkerSize>,
+}
+
+/// Since format 7.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerSize {
+    pub cores: u32,
+    /// Machines of one kind differ by a few pages.
+    memory_gib: u64,
+}
+
+impl WorkerSize {
+    pub fn of(capacity: Resources) -> Self {
+        Self { cores: capacity.cores, memory_gib: capacity.memory_bytes >> 30 }
+    }
 }
 
 /// It holds secrets, so only its owner, administrators and its worker are given it. Since format 4.
@@ -152,6 +169,7 @@ impl Default for ScriptSpec {
             counted: BTreeMap::new(),
             excluded: Vec::new(),
             only_on: Vec::new(),
+            or_on_size: None,
             begin_ms: None,
             time_limit: None,
             warning: None,

@@ -208,6 +208,7 @@ impl Active {
             // Joining a group, or getting a new key, may be just what the submitter has done about the failure.
             if caller.user.name == job.user.name {
                 (job.user, job.key_generation) = (caller.user.clone(), caller.generation);
+                job.list_generation = caller.list_generation;
             }
             job.accepting = accept.iter().cloned().map(FsPath::without_final_slash).collect();
             job.accepted = self.accepted_paths(&job).await?;
@@ -280,7 +281,7 @@ impl Active {
             user if user.superuser => user,
             user => self.ledger.client.acting_for(user).whoami().await?,
         };
-        Ok(Submitter { user, generation: key.generation })
+        Ok(Submitter { user, generation: key.generation, list_generation: key.list_generation })
     }
 
     async fn newest_storable_rules(&self) -> Result<InputRules> {

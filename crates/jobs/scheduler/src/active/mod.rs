@@ -51,7 +51,7 @@ use crate::board::Board;
 use crate::clock::{Now, TICK};
 use crate::config::SchedulerConfig;
 use crate::lease;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, persist};
 use crate::planning::budget::{TaskBudget, TaskReservation};
 use crate::planning::provenance::InputDigest;
 use crate::progress::{JobPhase, JobProgress};
@@ -167,6 +167,7 @@ impl Active {
             () = self.hold_lease(lease_client, reach) => {}
             () = self.tick() => {}
             () = self.save_timelines() => {}
+            () = self.save_late_lines() => {}
             () = self.prune_history(config.history) => {}
             () = self.fail_revoked_jobs(&self.revocations) => {}
             () = self.record_scripts(config) => {}
@@ -285,6 +286,18 @@ impl Active {
                 }
             });
             join_all(saves).await;
+        }
+    }
+
+    async fn save_late_lines(self: &Arc<Self>) {
+        loop {
+            self.host.sleep(SAVE_GAP).await;
+            let late = self.board.lock().take_late_lines();
+            if !late.is_empty()
+                && let Err(error) = persist(&self.host, || self.ledger.save_late(&late)).await
+            {
+                tracing::warn!(%error, "dropping some of ended jobs' logs");
+            }
         }
     }
 

@@ -28,7 +28,8 @@ pub(super) type Accepted = Vec<(FsPath, Vec<(Position, ReadRow)>)>;
 impl Active {
     /// Gives how many of the job's tasks have records, and the rows of all that have finished. Its last round is the present.
     async fn rows_of(&self, job: &Job, maps: u32) -> Result<(usize, JobRows)> {
-        let (submitter, mut history) = (self.submitter(&job.submitter()), History::default());
+        let (submitter, mut history) =
+            (self.submitter(&job.submitter()), History::new(job.pinned_at.unwrap_or_default()));
         let finished = self.ledger.standing_wins(&submitter, job, maps, Some(&mut history)).await?.len();
         for mut win in self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default() {
             history.add(win.take_rows(), None);

@@ -29,6 +29,7 @@ use crate::scripts::requests::{CheckedSpec, check_owner};
 use crate::scripts::selection::Selection;
 use crate::scripts::shape::counted_of;
 
+const ENROLMENTS_WAIT_MAX: Duration = Duration::from_secs(4);
 const NAMED_AT_ONCE_MAX: usize = 250_000;
 /// How long a submission waits for its user's ended scripts to be archived, before it is refused.
 const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -84,6 +85,11 @@ impl Active {
             }
             ScriptRequest::Sample => self.sample_scripts(&caller),
             ScriptRequest::Overview => {
+                // Its caller chooses among the workers, and just after a takeover most have yet to enrol.
+                let until = self.host.now() + ENROLMENTS_WAIT_MAX;
+                while self.read(Board::awaits_workers) && self.host.now() < until {
+                    self.host.sleep(TICK).await;
+                }
                 ScriptResponse::Overview(Box::new(self.overview_for(&caller.user().expect("it is a user's key"))))
             }
         })

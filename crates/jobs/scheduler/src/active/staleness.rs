@@ -8,7 +8,7 @@ use pactfs_client::Files;
 use pactfs_job_api::JobState;
 use pactfs_job_api::job::{AwaitedJob, InputRules, JobName, Submitter};
 use pactfs_job_api::reads::{LaterJobs, Settled};
-use pactfs_types::{Error, FsPath, Result};
+use pactfs_types::{Error, Format, FsPath, Result};
 
 use super::Active;
 use crate::ledger::name_record::{NameRecord, Remains};
@@ -129,10 +129,15 @@ impl Active {
         if !publication.read_data {
             return Ok(None);
         }
-        let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
-        let difference = reads.compare_before(&files, &[], later).await;
+        let Some((format, reads)) = self.ledger.load_with_format::<Settled>(&named.name().reads()).await? else {
+            return no_record();
+        };
+        let mut difference = reads.compare_before(&files, &[], later).await?;
+        if difference.is_none() && format < Format(5) && self.ledger.client.status().await?.format >= Format(7) {
+            difference = reads.compare_unrecorded(&files, provenance.pinned_at).await?;
+        }
         later.add(reads);
-        difference
+        Ok(difference)
     }
 
     /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.

@@ -155,38 +155,50 @@ impl Board {
     }
 
     fn report(&self, live: &Live, fate: AttemptFate, ending: Option<&Ending>) -> AttemptReport {
-        let duration_ms = ending.map_or(self.now.instant - live.since, |ending| ending.duration).as_millis() as u64;
-        let usage = ending.map(|ending| ending.usage).unwrap_or_default();
-        let (input_bytes, output_bytes) = match ending.map(|ending| &ending.verdict) {
-            Some(AttemptVerdict::Committed(win)) => (win.input_bytes, win.output_bytes),
-            _ => (0, 0),
-        };
-        AttemptReport {
-            stage: live.attempt.task.stage,
-            task: live.attempt.task.index,
-            attempt: live.attempt.number,
-            worker: live.worker,
-            duplicate: live.attempt.duplicate,
-            local: live.attempt.local,
-            started_ms: self.now.wall_ms.saturating_sub(duration_ms),
-            duration_ms,
-            commit_ms: ending.and_then(|ending| ending.committing).map(|time| time.as_millis() as u64),
-            queued_ms: (live.queued + (live.since - live.assigned)).as_millis() as u64,
-            cores: live.attempt.allowance.cores,
-            memory_bytes: live.attempt.allowance.memory_bytes,
-            cpu_ms: usage.cpu_ms,
-            peak_memory_bytes: usage.peak_memory_bytes,
-            moved_bytes: usage.moved_bytes,
-            input_bytes,
-            output_bytes,
-            outcome: fate.outcome,
-            cause: fate.cause,
-            rival: fate.rival,
-            reason: fate.reason,
-            preempted: fate.preempted,
-            log: ending.filter(|it| it.has_log).map(|_| kept_logs::folder_name(live.attempt.task, live.attempt.id)),
-            stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
-            stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
-        }
+        let duration = ending.map_or(self.now.instant - live.since, |ending| ending.duration);
+        let queued_ms = (live.queued + (live.since - live.assigned)).as_millis() as u64;
+        AttemptReport { queued_ms, ..line_for(live.attempt, live.worker, fate, ending, (duration, self.now.wall_ms)) }
+    }
+}
+
+pub(super) fn line_for(
+    attempt: Attempt,
+    worker: NodeName,
+    fate: AttemptFate,
+    ending: Option<&Ending>,
+    (duration, ended_ms): (Duration, u64),
+) -> AttemptReport {
+    let duration_ms = duration.as_millis() as u64;
+    let usage = ending.map(|ending| ending.usage).unwrap_or_default();
+    let (input_bytes, output_bytes) = match ending.map(|ending| &ending.verdict) {
+        Some(AttemptVerdict::Committed(win)) => (win.input_bytes, win.output_bytes),
+        _ => (0, 0),
+    };
+    AttemptReport {
+        stage: attempt.task.stage,
+        task: attempt.task.index,
+        attempt: attempt.number,
+        worker,
+        duplicate: attempt.duplicate,
+        local: attempt.local,
+        started_ms: ended_ms.saturating_sub(duration_ms),
+        duration_ms,
+        commit_ms: ending.and_then(|ending| ending.committing).map(|time| time.as_millis() as u64),
+        queued_ms: 0,
+        cores: attempt.allowance.cores,
+        memory_bytes: attempt.allowance.memory_bytes,
+        cpu_ms: usage.cpu_ms,
+        peak_memory_bytes: usage.peak_memory_bytes,
+        moved_bytes: usage.moved_bytes,
+        input_bytes,
+        output_bytes,
+        outcome: fate.outcome,
+        cause: fate.cause,
+        rival: fate.rival,
+        reason: fate.reason,
+        preempted: fate.preempted,
+        log: ending.filter(|it| it.has_log).map(|_| kept_logs::folder_name(attempt.task, attempt.id)),
+        stderr: ending.map(|ending| ending.stderr.clone()).unwrap_or_default(),
+        stderr_lines: ending.map_or(0, |ending| ending.stderr_lines),
     }
 }

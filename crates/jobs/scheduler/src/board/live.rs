@@ -1,10 +1,12 @@
 //! What the board knows of an attempt that has not ended, and what the timeline is to say of it when it does.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_job_api::protocol::Attempt;
-use pactfs_job_api::{AttemptOutcome, Counted, Interruption, Resources, Rival};
+use pactfs_job_api::job::{AttemptId, JobId};
+use pactfs_job_api::protocol::{Attempt, AttemptVerdict};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, Counted, Interruption, Resources, Rival};
 use pactfs_types::NodeName;
 
 pub(super) struct Live {
@@ -42,6 +44,13 @@ impl Live {
     }
 }
 
+/// The lines that have come too late for their jobs, and wait until those have been retired.
+#[derive(Default)]
+pub(super) struct LateLines {
+    pub by_job: BTreeMap<JobId, Vec<(AttemptId, AttemptReport)>>,
+    pub bytes: usize,
+}
+
 /// What the timeline says became of an attempt.
 pub(super) struct AttemptFate {
     pub outcome: AttemptOutcome,
@@ -54,6 +63,24 @@ pub(super) struct AttemptFate {
 impl AttemptFate {
     pub fn new(outcome: AttemptOutcome, reason: &str) -> Self {
         Self { outcome, cause: None, rival: None, reason: reason.to_owned(), preempted: false }
+    }
+
+    /// For an attempt that has not won, by its worker's word alone.
+    pub fn of_loser(verdict: &AttemptVerdict) -> Self {
+        match verdict {
+            AttemptVerdict::Committed(_)
+            | AttemptVerdict::Recomputed(_)
+            | AttemptVerdict::Beaten(_)
+            | AttemptVerdict::Stopped => Self::new(AttemptOutcome::Superseded, "another attempt won"),
+            AttemptVerdict::Failed(why) | AttemptVerdict::Clashed(why) => Self::new(AttemptOutcome::Failed, why),
+            AttemptVerdict::OutOfMemory(why) => Self::out_of_memory(why),
+            AttemptVerdict::Conflicted(rival, why) => Self::conflicted(*rival, why),
+            AttemptVerdict::CutShort(why) => Self::interrupted(Interruption::Filesystem, why),
+            AttemptVerdict::NoRoom(why) => Self::interrupted(Interruption::NoRoom, why),
+            AttemptVerdict::Interrupted(why) => Self::interrupted(Interruption::Worker, why),
+            AttemptVerdict::Mismatched(why) => Self::interrupted(Interruption::Shuffle, why),
+            AttemptVerdict::Starved(starved) => Self::interrupted(Interruption::Shuffle, &starved.to_string()),
+        }
     }
 
     /// Like any attempt that is superseded, it is not held against its task.

@@ -117,6 +117,7 @@ pub(crate) struct Board {
     /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
     reprieved: VecDeque<(Instant, AttemptId)>,
     backups: FxHashMap<NodeName, Backup>,
+    late_lines: live::LateLines,
     actions: Vec<(JobId, DeferredAction)>,
 }
 
@@ -149,6 +150,7 @@ impl Board {
             live: FxHashMap::default(),
             reprieved: VecDeque::new(),
             backups: FxHashMap::default(),
+            late_lines: Default::default(),
             actions: Vec::new(),
         }
     }

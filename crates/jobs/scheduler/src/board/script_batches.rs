@@ -77,18 +77,23 @@ impl Board {
         for event in &batch.events {
             match event {
                 &ScriptEvent::Started(id, _) => self.ask_for_delivery(id),
-                ScriptEvent::Acted { action, scripts, .. } => scripts.iter().for_each(|&id| self.pass_on(id, *action)),
+                ScriptEvent::Acted { action, scripts, nonce } => {
+                    scripts.iter().for_each(|&id| self.pass_on(id, *action, *nonce))
+                }
                 ScriptEvent::Submitted { .. } | ScriptEvent::Ended { .. } | ScriptEvent::SkippedThrough(_) => {}
             }
         }
     }
 
-    fn pass_on(&mut self, id: ScriptId, action: ScriptAction) {
+    fn pass_on(&mut self, id: ScriptId, action: ScriptAction, nonce: u64) {
         let Some(placed) = self.scripts.placed.get(&id).filter(|run| run.may_be_known) else { return };
         let (worker, run) = (placed.worker, self.scripts.table.run_id(id));
         match action {
             ScriptAction::Cancel | ScriptAction::Requeue => self.order_script(worker, ScriptOrder::Stop(run)),
-            ScriptAction::Signal(signal) => self.order_script(worker, ScriptOrder::Signal(run, signal)),
+            ScriptAction::Signal(signal) => self.order_script(worker, ScriptOrder::Signal(run, signal, None)),
+            ScriptAction::KeptSignal(signal) => {
+                self.order_script(worker, ScriptOrder::Signal(run, signal, Some(nonce)))
+            }
             ScriptAction::Hold | ScriptAction::Release => {}
         }
     }

@@ -52,7 +52,7 @@ impl Board {
             worker.runs_scripts
                 && worker.could_run(needs, &shape.counted)
                 && worker.health.rest_from_scripts.is_over(self.now.instant)
-                && shape.allows(worker.name())
+                && shape.allows(worker.name(), worker.capacity)
         };
         let script = self.scripts.table.script(id);
         let avoided = (script.lost_on.filter(|_| script.losses >= LOSSES_BEFORE_AVOIDING))

@@ -52,6 +52,7 @@ impl Board {
                 None => {
                     self.scripts.missing.remove(&run.script);
                     self.take_room(run.script);
+                    self.repeat_signals(name, run.script);
                     if self.is_to_stop(run.script) {
                         self.order_script(name, ScriptOrder::Stop(run));
                     }
@@ -73,6 +74,12 @@ impl Board {
             *why = format!("{why:.MESSAGE_CHARS_MAX$}");
         }
         self.end_run(id, ending);
+    }
+
+    fn repeat_signals(&mut self, name: NodeName, id: ScriptId) {
+        for (nonce, signal) in self.scripts.table.script(id).signals.clone() {
+            self.order_script(name, ScriptOrder::Signal(self.scripts.table.run_id(id), signal, Some(nonce)));
+        }
     }
 
     fn is_to_stop(&self, id: ScriptId) -> bool {
@@ -111,6 +118,7 @@ impl Board {
                 let warrant = table.warrant(id, table.script(id).grant.expect("it is running"));
                 let order = ScriptOrder::Run(Arc::new(ScriptRun { status: table.status(id), body, warrant }));
                 self.order_script(to.worker, order);
+                self.repeat_signals(to.worker, id);
             }
         }
     }

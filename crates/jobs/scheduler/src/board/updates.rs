@@ -47,6 +47,9 @@ impl Board {
             if self.jobs.get(&job).is_some_and(|job| wants(job) && job.may_have(task)) {
                 self.open(attempt, worker);
             } else {
+                if let AttemptProgress::Ended(ending) = &progress {
+                    self.note_late_ending(attempt, worker, ending);
+                }
                 return self.worker(worker).order(Order::Stop(id));
             }
         }
@@ -97,28 +100,18 @@ impl Board {
             AttemptVerdict::Stopped if !self.job(job).is_done(task) => {
                 AttemptFate::interrupted(Interruption::Shuffle, "its input was lost")
             }
-            AttemptVerdict::Beaten(_) | AttemptVerdict::Stopped => {
-                AttemptFate::new(AttemptOutcome::Superseded, "another attempt won")
-            }
-            AttemptVerdict::Failed(why) | AttemptVerdict::Clashed(why) => AttemptFate::new(AttemptOutcome::Failed, why),
-            AttemptVerdict::OutOfMemory(why) => AttemptFate::out_of_memory(why),
             // If nobody knows who won, it was most likely a task of the same job that committed meanwhile.
             AttemptVerdict::Conflicted(Rival::Unknown, why)
                 if self.jobs[&job].last_commit >= Some(self.live[&id].assigned) =>
             {
                 AttemptFate::conflicted(Rival::OwnJob, why)
             }
-            AttemptVerdict::Conflicted(rival, why) => AttemptFate::conflicted(*rival, why),
             AttemptVerdict::Interrupted(why)
                 if has_run && self.job(job).task(task).history.brings_trouble_to(worker) =>
             {
                 AttemptFate::new(AttemptOutcome::Failed, why)
             }
-            AttemptVerdict::CutShort(why) => AttemptFate::interrupted(Interruption::Filesystem, why),
-            AttemptVerdict::NoRoom(why) => AttemptFate::interrupted(Interruption::NoRoom, why),
-            AttemptVerdict::Interrupted(why) => AttemptFate::interrupted(Interruption::Worker, why),
-            AttemptVerdict::Mismatched(why) => AttemptFate::interrupted(Interruption::Shuffle, why),
-            AttemptVerdict::Starved(starved) => AttemptFate::interrupted(Interruption::Shuffle, &starved.to_string()),
+            verdict => AttemptFate::of_loser(verdict),
         };
         self.learn_from(id, ending);
         self.note_exit(id);

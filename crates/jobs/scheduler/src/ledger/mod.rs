@@ -28,7 +28,7 @@ pub(crate) mod script_checkpoints;
 pub(crate) mod script_log;
 mod sealing;
 mod skipping;
-mod timelines;
+pub(crate) mod timelines;
 pub(crate) mod win_records;
 
 use std::sync::atomic::{AtomicU32, Ordering};

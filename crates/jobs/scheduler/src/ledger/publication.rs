@@ -8,6 +8,7 @@ use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
+use pactfs_job_api::win::Win;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
 use pactfs_types::site::link_destination;
@@ -176,12 +177,13 @@ pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Resu
 
 fn dangles(link: &FsPath, end: &FsPath) -> Error {
     Error::invalid(format!(
-        "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs, so it would lead nowhere; \
+        "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs or on its task's machine, so it would lead nowhere; \
          copy the file, leave the link out, or have its folder added to the workers' --machine-folders"
     ))
 }
 
-/// Whether `path`, which dangles, leads through a link whose text is at or below one of the `machine_paths`.
+/// Whether `path`, which dangles, leads through a link whose text is at or below one of the `machine_paths`, and
+/// which its task's machine had.
 async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHashSet<u64>) -> Result<bool> {
     let mut links_followed = 0;
     while links_followed < LINKS_FOLLOWED_MAX {
@@ -194,7 +196,7 @@ async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHas
         let plain = PathBuf::from_iter(Path::new(&target).components());
         let is_vouched_for = |it: &Path| it == "/dev/null" || machine_paths.contains(&digest(&it.to_string_lossy()));
         if plain.iter().all(|name| name != "..") && plain.ancestors().any(is_vouched_for) {
-            return Ok(true);
+            return Ok(!machine_paths.contains(&digest(&Win::missing_path(&plain.to_string_lossy()))));
         }
         (path, links_followed) = (if target.starts_with('/') { FsPath::root() } else { above }, links_followed + 1);
         for name in link_destination(files.site().await?.as_ref(), &target).split('/') {

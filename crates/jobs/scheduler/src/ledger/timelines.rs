@@ -7,13 +7,14 @@
 //! Logs never use the namenodes' reserve, and never keep a job from ending. What cannot be saved waits in memory, until
 //! there is too much of it or its job ends.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use pactfs_client::Transaction;
 use pactfs_job_api::cancellation::places_of_wins;
-use pactfs_job_api::job::{self, AttemptId, Job, JobName, TaskId};
+use pactfs_job_api::job::{self, AttemptId, Job, JobId, JobName, TaskId};
 use pactfs_job_api::record::encode;
 use pactfs_job_api::{AttemptOutcome, AttemptReport};
 use pactfs_net::formats;
@@ -23,8 +24,8 @@ use rustc_hash::FxHashSet;
 
 use super::publication::unless_refused;
 use super::win_records::read_unknown_wins;
-use super::{Ledger, note_of, persist, stat};
-use crate::progress::doubt::line_of;
+use super::{Ledger, absent_as_none, note_of, persist, stat};
+use crate::progress::doubt::{is_in_doubt, line_of};
 
 /// Since format 3. A page may be a file, whose note is its lines and then the length of each one's stderr.
 const WITH_FILES: Format = Format(3);
@@ -47,6 +48,19 @@ const NOT_READ: &str = "(pactfs: this attempt's stderr cannot be read from the d
 type Line = (AttemptId, AttemptReport);
 pub(crate) type Timeline = Vec<Line>;
 
+/// Whose timeline pages are for.
+struct Destination {
+    name: JobName,
+    /// It fails if the name has passed to another job.
+    guard: Op,
+}
+
+impl Destination {
+    fn of(job: &Job) -> Self {
+        Self { name: job.name(), guard: stat(job.id.folder()) }
+    }
+}
+
 /// Writing.
 impl Ledger {
     /// Adds to a running job's timeline. If it fails, keep the lines and try again.
@@ -56,27 +70,54 @@ impl Ledger {
             return Ok(());
         }
         for lines in unsaved.chunks(LINES_AT_ONCE) {
-            self.write_unless_slow(job, lines).await??;
+            self.write_unless_slow(&Destination::of(job), lines).await??;
         }
         Ok(())
     }
 
     /// For lines that cannot be kept any longer. It waits out an outage of the namenodes, and nothing else.
     pub async fn save_or_drop(&self, job: &Job, unsaved: &[Line]) {
+        self.write_or_drop(&Destination::of(job), unsaved).await;
+    }
+
+    /// Adds lines to the timelines of jobs that have been retired, and still have their names.
+    pub async fn save_late(&self, late: &BTreeMap<JobId, Timeline>) -> Result<()> {
+        let mut after = None;
+        loop {
+            let (names, next_after) = self.names(after).await?;
+            for (name, id) in names.iter().filter(|it| late.contains_key(&it.id)).map(|it| (it.name(), it.id)) {
+                // A job that takes the name gets a new folder for its timeline.
+                let folder = absent_as_none(self.client.lstat(&name.timeline()).await)?;
+                let saved = self.whole_timeline(&name).await?;
+                if let Some(folder) = folder
+                    && self.named(&name).await?.is_some_and(|named| named.id == id)
+                {
+                    let to = Destination { guard: Op::Expect { path: name.timeline(), inode: folder.inode }, name };
+                    self.write_or_drop(&to, &news_among(&late[&id], &saved)).await;
+                }
+            }
+            after = next_after;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn write_or_drop(&self, to: &Destination, unsaved: &[Line]) {
         let mut has_failed = false;
         for lines in unsaved.chunks(LINES_AT_ONCE) {
             if !has_failed {
-                let Err(error) = persist(&self.host, || self.write_unless_slow(job, lines)).await.flatten() else {
+                let Err(error) = persist(&self.host, || self.write_unless_slow(to, lines)).await.flatten() else {
                     continue;
                 };
-                tracing::warn!(job = job.spec.name, %error, "dropping some of a job's logs");
+                tracing::warn!(job = to.name.name, %error, "dropping some of a job's logs");
                 has_failed = true;
             }
             let mut lines = lines.to_vec();
             let wordy = lines.iter_mut().filter(|(_, report)| !report.stderr.is_empty());
             wordy.for_each(|(_, report)| report.stderr = NOT_STORED.to_owned());
             // This fails too if the namenodes are full, or the job or the term has ended.
-            if persist(&self.host, || self.write_pages(job, &lines, false)).await.is_err() {
+            if persist(&self.host, || self.write_pages(to, &lines, false)).await.is_err() {
                 return;
             }
         }
@@ -106,15 +147,15 @@ impl Ledger {
     }
 
     /// The inner error means that the datanodes took too long.
-    async fn write_unless_slow(&self, job: &Job, lines: &[Line]) -> Result<Result<()>> {
+    async fn write_unless_slow(&self, to: &Destination, lines: &[Line]) -> Result<Result<()>> {
         let stderr_bytes: usize = lines.iter().map(|(_, report)| report.stderr.len()).sum();
         let as_files = formats::in_force() >= WITH_FILES && stderr_bytes > NOTED_STDERR_BYTES_MAX;
-        let error = match self.host.timeout(DATANODE_WAIT_MAX, self.write_pages(job, lines, as_files)).await {
+        let error = match self.host.timeout(DATANODE_WAIT_MAX, self.write_pages(to, lines, as_files)).await {
             Ok(Ok(())) => return Ok(Ok(())),
             Ok(Err(error)) => error,
             Err(_) => Error::unavailable("a job's logs were not stored in time"),
         };
-        tracing::warn!(job = job.spec.name, %error, "cannot save a job's logs");
+        tracing::warn!(job = to.name.name, %error, "cannot save a job's logs");
         let lease = job::lease(self.term);
         match as_files && matches!(self.host.timeout(NAMENODE_WAIT_MAX, self.client.exists(&lease)).await, Ok(Ok(_))) {
             true if error.kind == ErrorKind::Unavailable => Ok(Err(error)),
@@ -123,22 +164,22 @@ impl Ledger {
     }
 
     /// A page is named by what it holds, so saving it twice does no harm.
-    async fn write_pages(&self, job: &Job, mut lines: &[Line], as_files: bool) -> Result<()> {
+    async fn write_pages(&self, to: &Destination, mut lines: &[Line], as_files: bool) -> Result<()> {
         let mut change = self.outside_reserve.change().await?;
-        change.extend([stat(job::lease(self.term)), stat(job.id.folder())]);
+        change.extend([stat(job::lease(self.term)), to.guard.clone()]);
         while let Some((first, _)) = lines.first() {
             let (page, rest) = lines.split_at(count_within(NOTE_BYTES_MAX, lines).max(1));
             let note = encode(page);
             let name = format!("{first}-{:.16}", blake3::hash(&note).to_hex().as_str());
             if as_files && has_stderr(page) {
-                let (path, mut page) = (job.name().timeline().join(&format!("{name}.log"))?, page.to_vec());
+                let (path, mut page) = (to.name.timeline().join(&format!("{name}.log"))?, page.to_vec());
                 let texts = Vec::from_iter(page.iter_mut().map(|(_, report)| take(&mut report.stderr)));
                 let note = encode(&(page, Vec::from_iter(texts.iter().map(String::len))));
                 change.push(Op::Create { path: path.clone(), if_exists: IfExists::Truncate, mode: Some(0o600) });
                 change.write(&path, WriteAt::Offset(0), texts.concat().into()).await?;
                 change.push(Op::WriteNote { path, note });
             } else {
-                let path = job.name().timeline().join(&name)?;
+                let path = to.name.timeline().join(&name)?;
                 change.push(Op::Mkdir { path: path.clone(), parents: true, mode: Some(0o700) });
                 change.push(Op::WriteNote { path, note });
             }
@@ -214,6 +255,25 @@ impl Ledger {
         }
         Ok(lines)
     }
+}
+
+/// Those of the `late` lines that tell more than the `saved` ones. They change nobody's mind on which attempt has won.
+fn news_among(late: &[Line], saved: &[Line]) -> Timeline {
+    let has_won = |line: &AttemptReport| line.outcome == AttemptOutcome::Committed;
+    let settled = FxHashSet::from_iter(saved.iter().filter(|(_, line)| !is_in_doubt(line)).map(|(id, _)| id));
+    let mut winners =
+        BTreeMap::from_iter(saved.iter().filter(|it| has_won(&it.1)).map(|(id, it)| ((it.stage, it.task), *id)));
+    let mut news = BTreeMap::new();
+    for (id, mut line) in late.iter().filter(|(id, _)| !settled.contains(id)).cloned() {
+        let task = (line.stage, line.task);
+        if has_won(&line) && *winners.entry(task).or_insert(id) != id {
+            (line.outcome, line.reason) = (AttemptOutcome::Superseded, "another attempt won".to_owned());
+        } else if !has_won(&line) && winners.get(&task) == Some(&id) {
+            continue;
+        }
+        news.insert(id, line);
+    }
+    news.into_iter().collect()
 }
 
 fn has_stderr(lines: &[Line]) -> bool {

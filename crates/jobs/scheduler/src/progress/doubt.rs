@@ -10,7 +10,7 @@ pub(super) const JOB_ENDED_FIRST: &str = "its job ended before its worker report
 pub(super) const DEDUCED: &str = "its worker could not say so";
 
 /// Whether a later line may replace it. The stored format has no field for that, so the reason tells.
-pub(super) fn is_in_doubt(line: &AttemptReport) -> bool {
+pub(crate) fn is_in_doubt(line: &AttemptReport) -> bool {
     line.cause == Some(Interruption::WorkerLost)
         || [WORKER_STOPPED, JOB_ENDED_FIRST, DEDUCED, AttemptVerdict::IN_DOUBT]
             .iter()

@@ -6,7 +6,8 @@ use pactfs_job_api::Resources;
 use pactfs_job_api::scripts::{
     ARRAY_SIZE_MAX, Condition, Dependency, SCRIPT_BYTES_MAX, ScriptAction, ScriptId, ScriptSpec, ScriptStatus,
 };
-use pactfs_types::{Error, Identity, Result, Role, wire};
+use pactfs_net::formats;
+use pactfs_types::{Error, Format, Identity, Result, Role, wire};
 use rustc_hash::FxHashMap;
 
 use super::dependencies::Awaited;
@@ -147,6 +148,16 @@ impl<'a> Admission<'a> {
                 Err(denied) => return Err(denied),
             }
         }
+        let action = match action {
+            ScriptAction::Signal(it) | ScriptAction::KeptSignal(it) => {
+                if formats::in_force() >= Format(7) {
+                    ScriptAction::KeptSignal(it)
+                } else {
+                    ScriptAction::Signal(it)
+                }
+            }
+            other => other,
+        };
         Ok(ScriptEvent::Acted { nonce, action, scripts })
     }
 

@@ -1,7 +1,10 @@
 //! The states of one script, or one task of an array, and the rule for what follows the end of a run.
 
-use pactfs_job_api::scripts::{ScriptAction, ScriptEnding, ScriptExit, ScriptId, ScriptState, ScriptVerdict};
+use pactfs_job_api::scripts::{
+    KEPT_SIGNALS_MAX, ScriptAction, ScriptEnding, ScriptExit, ScriptId, ScriptSignal, ScriptState, ScriptVerdict,
+};
 use pactfs_types::NodeName;
+use pactfs_types::format::Since;
 use serde::{Deserialize, Serialize};
 
 use super::dependencies::Milestones;
@@ -35,6 +38,9 @@ pub(crate) struct ScriptRecord {
     pub ended_ms: Option<u64>,
     /// Of the last run that has ended.
     pub ending: ScriptEnding,
+    /// The last that were meant for its current run, each with the nonce of its request.
+    #[serde(with = "Since::<7>")]
+    pub signals: Vec<(u64, ScriptSignal)>,
 }
 
 impl ScriptRecord {
@@ -65,13 +71,17 @@ impl ScriptRecord {
         }
     }
 
-    pub(super) fn act(&mut self, action: ScriptAction) {
+    pub(super) fn act(&mut self, action: ScriptAction, nonce: u64) {
         match (action, self.state) {
             (ScriptAction::Cancel, ScriptState::Pending) => self.state = ScriptState::Cancelled,
             (ScriptAction::Cancel, _) | (ScriptAction::Requeue, ScriptState::Running) => {
                 (self.state, self.is_requeuing) = (ScriptState::Completing, action == ScriptAction::Requeue);
             }
             (ScriptAction::Hold | ScriptAction::Release, _) => self.is_held = action == ScriptAction::Hold,
+            (ScriptAction::KeptSignal(signal), ScriptState::Running | ScriptState::Completing) => {
+                self.signals.drain(..self.signals.len().saturating_sub(KEPT_SIGNALS_MAX - 1));
+                self.signals.push((nonce, signal));
+            }
             _ => {}
         }
     }
@@ -83,6 +93,7 @@ impl ScriptRecord {
 
     pub(super) fn end_run(&mut self, mut ending: ScriptEnding, has_won: bool, may_requeue: bool, at_ms: u64) {
         assert!(self.is_running(), "a run ends once");
+        self.signals = Vec::new();
         if has_won {
             (ending.verdict, ending.exit) = (ScriptVerdict::Exited, ScriptExit::default());
         }

@@ -1,7 +1,7 @@
 //! A script's shape: its queue, and roughly what it asks of a worker. One user's scripts of one shape wait in one line.
 
-use pactfs_job_api::Counted;
-use pactfs_job_api::scripts::ScriptSpec;
+use pactfs_job_api::scripts::{ScriptSpec, WorkerSize};
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::{Error, NodeName, Result, wire};
 use serde::Serialize;
 
@@ -13,6 +13,7 @@ pub(crate) struct Shape {
     memory_magnitude: Option<u32>,
     excluded: Vec<NodeName>,
     only_on: Vec<NodeName>,
+    or_on_size: Option<WorkerSize>,
 }
 
 impl Shape {
@@ -24,6 +25,7 @@ impl Shape {
             memory_magnitude: spec.needs.memory_bytes.checked_ilog2(),
             excluded: spec.excluded.clone(),
             only_on: spec.only_on.clone(),
+            or_on_size: spec.or_on_size,
         }
     }
 
@@ -31,8 +33,11 @@ impl Shape {
         u64::from_le_bytes(*blake3::hash(&wire::encode(self)).as_bytes().first_chunk().expect("it has 32 bytes"))
     }
 
-    pub fn allows(&self, worker: NodeName) -> bool {
-        !self.excluded.contains(&worker) && (self.only_on.is_empty() || self.only_on.contains(&worker))
+    pub fn allows(&self, worker: NodeName, capacity: Resources) -> bool {
+        let is_wanted = self.only_on.is_empty()
+            || self.only_on.contains(&worker)
+            || self.or_on_size == Some(WorkerSize::of(capacity));
+        is_wanted && !self.excluded.contains(&worker)
     }
 }
 

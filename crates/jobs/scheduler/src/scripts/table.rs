@@ -186,7 +186,7 @@ impl ScriptTable {
                 }
                 ScriptEvent::Acted { nonce, action, scripts } => {
                     self.answers.add(*nonce, scripts.len() as u64);
-                    scripts.iter().for_each(|&id| self.change(id, at_ms, &mut changed, |it| it.act(*action)));
+                    scripts.iter().for_each(|&id| self.change(id, at_ms, &mut changed, |it| it.act(*action, *nonce)));
                 }
                 &ScriptEvent::SkippedThrough(id) => self.last_id = self.last_id.max(id),
                 &ScriptEvent::Started(id, grant) => self.change(id, at_ms, &mut changed, |it| it.start(grant, at_ms)),

@@ -123,7 +123,7 @@ impl Scenario {
     fn admit_stages(&mut self, id: JobId, user: &str, stages: &str) {
         let text = format!("name = '{id}'\ninput = ['/in']\noutput = '/out'\nmax_attempts = 2\n{stages}");
         let (spec, key) = (Spec::parse(&text).unwrap().0, Identity::new(Role::User, user));
-        let submitter = Submitter { user: key.user().unwrap(), generation: key.generation };
+        let submitter = Submitter { user: key.user().unwrap(), generation: key.generation, list_generation: None };
         let job = Job { shuffle: Shuffle::Workers, ..Job::new(id, spec, submitter, 0) };
         self.step(|board| board.admit(Arc::new(job)));
     }

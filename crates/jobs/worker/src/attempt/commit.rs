@@ -21,10 +21,10 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
-use crate::outputs::{LocalPlaces, Outputs, older_targets, refuse_local_links};
+use crate::outputs::{LocalPlaces, Outputs, missing_targets, older_targets, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
-use crate::working_folder::WorkingFolder;
+use crate::working_folder::{OutputEntry, WorkingFolder};
 
 const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 
@@ -38,14 +38,14 @@ impl RunningAttempt {
     /// Commits what the commands did and printed, together with the task's "won" record.
     pub(super) async fn commit(&self, mut ran: CommandResults) -> AttemptResult<Win> {
         self.check_writeback(&mut ran).await?;
+        let machine_paths = self.machine_paths(&mut ran).await;
         let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
         let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
         let (attempt, mut win) = (
             self.assignment.attempt,
             Win { input_bytes, output_bytes, winner: Some(self.as_winner()), ..Win::default() }.with_rows(rows),
         );
-        let plain = |path: &PathBuf| PathBuf::from_iter(path.components()).display().to_string();
-        win.machine_paths = Some(ran.machine_paths.iter().filter(|_| used_txn).map(plain).collect());
+        win.machine_paths = Some(machine_paths);
         match printed {
             Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
             Printed::Part(staged) if staged.bytes > 0 => {
@@ -64,6 +64,19 @@ impl RunningAttempt {
             }
         }
         self.commit_record(txn, &win, last_ops).await.map(|()| win)
+    }
+
+    /// For [`Win::machine_paths`].
+    async fn machine_paths(&self, ran: &mut CommandResults) -> Arc<[String]> {
+        let plain = |path: &PathBuf| PathBuf::from_iter(path.components()).display().to_string();
+        let mut paths = Vec::from_iter(ran.machine_paths.iter().filter(|_| ran.used_txn).map(plain));
+        let mut targets = Vec::from_iter(ran.link_targets.drain(..).map(PathBuf::from));
+        targets.retain(|target| ran.machine_paths.iter().any(|path| target.starts_with(path)));
+        if !targets.is_empty() {
+            let missing = self.context.host.blocking(move || missing_targets(targets)).await;
+            paths.extend(missing.iter().map(|target| Win::missing_path(&plain(target))));
+        }
+        paths.into()
     }
 
     fn as_winner(&self) -> Arc<Winner> {
@@ -240,6 +253,10 @@ impl RunningAttempt {
                 let ((older, entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
+                ran.link_targets.extend(entries.values().filter_map(|entry| match entry {
+                    OutputEntry::Link { target } => Some(target.clone()),
+                    _ => None,
+                }));
                 ran.output_bytes =
                     outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;

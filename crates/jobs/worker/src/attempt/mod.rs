@@ -96,6 +96,8 @@ struct CommandResults {
     writeback: Option<WritebackCheck>,
     /// For [`Win::machine_paths`].
     machine_paths: Vec<PathBuf>,
+    /// Those of the links that it has made. Its machine may lack some.
+    link_targets: Vec<String>,
 }
 
 /// What an attempt's last command printed.

@@ -20,6 +20,7 @@ use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
+use pactfs_types::Format;
 
 use super::writeback::WritebackCheck;
 use super::{CommandResults, Printed, RunningAttempt};
@@ -78,6 +79,7 @@ impl RunningAttempt {
             tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
         let sharing = processes.share(&txn, &folder.socket, account)?;
+        sharing.note_snapshot_rights();
         let placement = self.job.placement(processes).await?;
 
         let mut data = None;
@@ -131,7 +133,7 @@ impl RunningAttempt {
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
         // A command may take a failed read for the end of its file.
         let ran = ran.and_then(|ran| sharing.failed_read().map_or(Ok(ran), |error| Err(error.into())));
-        let (snapshots, used_txn) = (sharing.snapshots_read(), sharing.close());
+        let (mut snapshots, rights, used_txn) = (sharing.snapshots_read(), sharing.snapshot_rights(), sharing.close());
         if ran.is_ok() {
             self.note_exit();
         }
@@ -139,7 +141,14 @@ impl RunningAttempt {
         let (input_bytes, printed) = ran?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
-        let rows = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
+        let is_too_much = rights.is_none();
+        if let Some(rights) = rights.filter(|rights| !rights.is_empty())
+            && self.job.client.status().await?.format >= Format(7)
+        {
+            snapshots.extend(rights);
+        }
+        let (rows, link_targets) = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
+        let rows = if is_too_much { TaskRows::TooMany } else { rows };
         Ok(CommandResults {
             txn,
             used_txn,
@@ -152,6 +161,7 @@ impl RunningAttempt {
             write_behind,
             writeback: Some(writeback),
             machine_paths: processes.data.machine_folders.to_vec(),
+            link_targets,
             data_folder,
         })
     }

@@ -50,7 +50,7 @@ impl RunningAttempt {
         };
         drop(slot);
         self.note_exit();
-        let rows = TaskRows::collect(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
+        let (rows, _) = TaskRows::collect(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
         Ok(CommandResults {
             txn,
             used_txn,
@@ -62,6 +62,7 @@ impl RunningAttempt {
             folder: None,
             writeback: None,
             machine_paths: Vec::new(),
+            link_targets: Vec::new(),
             data_folder: None,
             write_behind: Default::default(),
         })

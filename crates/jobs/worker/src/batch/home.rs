@@ -15,20 +15,24 @@ use crate::supervisor::launch::SCRIPTS_TMP;
 
 /// Exits 0 if the folder `$0` has only folders beside `$1`. Otherwise it copies them to the first of its other arguments that it can
 /// make, and exits with [`FIRST_PLACE`] plus that one's index. The copy is private, since a home may hold keys.
+/// If some name cannot be stored, as one that is not UTF-8, it adds an archive of everything.
 const COPY: &str = r#"cd "$0" || exit 1; tmp=./$1; shift; code=10
 find . -path "$tmp" -prune -o ! -type l \( ! -readable -o -type d ! -executable \) -exec chmod u+rX {} \;
 found=$(find . -path "$tmp" -prune -o ! -type d -print -quit) && test -z "$found" && exit
 for place; do
     if mkdir -m 700 "$place"; then
         find . -mindepth 1 -maxdepth 1 ! -path "$tmp" -exec cp -dR --preserve=timestamps -t "$place" {} + && exit $code
+        tar -cf "$place/${place##*/}.tar" --anchored --exclude="$tmp" . && exit $code
         exit 1
     fi
     code=$((code + 1))
 done
 exit 1"#;
 const FIRST_PLACE: i32 = 10;
+/// Each has two names, and each of those an exit code.
+const FOLDERS_MAX: usize = 50;
 
-/// Copies it to the script's folder in `scope`, or else beside a log, and says where. It fails if it cannot.
+/// Copies it to the script's folder in `scope`, or else beside a log or above one of those, and says where. It fails if it cannot.
 pub(super) async fn keep(run: &PreparedRun, scope: Scope) -> AttemptResult<String> {
     let home = run.home.folder.path.clone();
     let is_tmp = |entry: std::io::Result<fs::DirEntry>| entry.is_ok_and(|entry| entry.file_name() == SCRIPTS_TMP);
@@ -57,7 +61,12 @@ fn places(run: &PreparedRun) -> Vec<String> {
     let (logs, id) = (run.logs(), run.run.id());
     let beside_logs =
         logs.iter().filter(|log| run.site.within(log).is_some()).filter_map(|log| Path::new(log).parent());
-    let folders = [Path::new(&run.spec().folder)].into_iter().chain(beside_logs);
+    let nearest = Vec::from_iter([Path::new(&run.spec().folder)].into_iter().chain(beside_logs));
+    // The script may have closed or removed those.
+    let site = Path::new(run.site.path.as_str());
+    let above = nearest.iter().flat_map(|folder| folder.ancestors().skip(1));
+    let above = above.filter(|folder| folder.starts_with(site) && *folder != site);
+    let folders = nearest.iter().copied().chain(above).take(FOLDERS_MAX).chain([site]);
     let names = [format!("slurm-{id}.home"), format!("slurm-{id}.{}.home", run.run.status.submitted_ms)];
     folders.flat_map(|folder| names.iter().map(|name| folder.join(name).display().to_string())).collect()
 }

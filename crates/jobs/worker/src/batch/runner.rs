@@ -64,7 +64,7 @@ impl ScriptRunner {
         kept.1 = host.now();
         // Locks and leases belong to a session, so each run needs its own to keep the others out.
         let (folder, client) = (kept.0.clone(), self.client.acting_on(run.warrant.clone()).following_its_locks());
-        let scheduler = ScriptClient::new(host, self.link.clone(), ScriptClient::TIMEOUT, Some(run.warrant.clone()));
+        let scheduler = ScriptClient::for_run(host, self.link.clone(), run.warrant.clone());
         let (id, cores) = (run.id(), run.status.spec.needs.cores);
         self.context.held_scripts.hold(id, cores, |ordered| {
             host.spawn(async move {

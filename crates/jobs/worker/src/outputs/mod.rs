@@ -92,6 +92,17 @@ pub(crate) fn older_targets(
     older.take_while(fits).map(Path::to_owned).collect()
 }
 
+/// Those that this machine lacks, as far as a record has room. It blocks.
+pub(crate) fn missing_targets(targets: Vec<PathBuf>) -> Vec<PathBuf> {
+    let is_missing = |it: &PathBuf| it.metadata().is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied);
+    let mut bytes = 0;
+    let fits = |target: &PathBuf| {
+        bytes += target.as_os_str().len();
+        bytes <= OLDER_TARGETS_BYTES_MAX
+    };
+    BTreeSet::from_iter(targets).into_iter().filter(is_missing).take_while(fits).collect()
+}
+
 fn mtime_ns(metadata: &Metadata) -> i64 {
     metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec())
 }

@@ -2,10 +2,10 @@
 //!
 //! A run is held until the scheduler releases it, which it does once the run's end has committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pactfs_host::Task;
-use pactfs_job_api::scripts::{ScriptEnding, ScriptOrder, ScriptRunId, ScriptUpdate, ScriptVerdict};
+use pactfs_job_api::scripts::{KEPT_SIGNALS_MAX, ScriptEnding, ScriptOrder, ScriptRunId, ScriptUpdate, ScriptVerdict};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -28,6 +28,8 @@ struct HeldScript {
     cores: u32,
     ending: Option<ScriptEnding>,
     executor: Executor,
+    /// The ids of the last signals that it has been sent.
+    signalled: VecDeque<u64>,
 }
 
 enum Executor {
@@ -42,13 +44,18 @@ impl HeldScripts {
     pub fn hold(&self, run: ScriptRunId, cores: u32, start: impl FnOnce(UnboundedReceiver<Interruption>) -> Task) {
         self.table.lock().held.entry(run).or_insert_with(|| {
             let (interruptions, received) = mpsc::unbounded_channel();
-            HeldScript { cores, ending: None, executor: Executor::This { interruptions, _running: start(received) } }
+            HeldScript {
+                cores,
+                ending: None,
+                executor: Executor::This { interruptions, _running: start(received) },
+                signalled: VecDeque::new(),
+            }
         });
     }
 
     pub fn adopt(&self, ScriptUpdate { run, ending }: ScriptUpdate, cores: u32, slots: Option<OwnedSemaphorePermit>) {
         let executor = Executor::Predecessor { slots: slots.filter(|_| ending.is_none()) };
-        self.table.lock().held.insert(run, HeldScript { cores, ending, executor });
+        self.table.lock().held.insert(run, HeldScript { cores, ending, executor, signalled: VecDeque::new() });
     }
 
     /// Holds a run that will never start, as lost.
@@ -67,13 +74,26 @@ impl HeldScripts {
         self.table.lock().held.is_empty()
     }
 
+    /// Whether it is a signal that has come before. It notes that it has now.
+    pub fn is_repeat(&self, order: &ScriptOrder) -> bool {
+        let ScriptOrder::Signal(run, _, Some(id)) = order else { return false };
+        let mut table = self.table.lock();
+        let Some(HeldScript { signalled, .. }) = table.held.get_mut(run) else { return false };
+        let is_repeat = signalled.contains(id);
+        if !is_repeat {
+            signalled.truncate(KEPT_SIGNALS_MAX - 1);
+            signalled.push_front(*id);
+        }
+        is_repeat
+    }
+
     /// For the orders that are about a run which has begun.
     pub fn obey(&self, order: &ScriptOrder) {
         let (run, interruption) = match *order {
             ScriptOrder::Run(_) => return,
             ScriptOrder::Release(run) => return drop(self.table.lock().held.remove(&run)),
             ScriptOrder::Stop(run) => (run, Interruption::Terminate),
-            ScriptOrder::Signal(run, signal) => (run, Interruption::Signal(signal)),
+            ScriptOrder::Signal(run, signal, _) => (run, Interruption::Signal(signal)),
         };
         if let Some(Executor::This { interruptions, .. }) = self.table.lock().held.get(&run).map(|it| &it.executor) {
             _ = interruptions.send(interruption);

@@ -3,10 +3,16 @@
 //! Nobody is told of another process's `ENOSPC`, and a shell drops the status of `>(sort)`. A program that meets a full disk
 //! often removes its files, so a look at the end proves nothing either. So a disk counts as full once it is down to a margin, and
 //! is looked at so often that no writer can cross that margin between two looks.
+//!
+//! One command that fills a disk should not stop all others. So a folder to which nothing is written has a far smaller margin,
+//! which is only for making a first file there.
 
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
+
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 use super::launch::Launch;
 use super::limits::Excess;
@@ -16,6 +22,7 @@ use crate::units::mib;
 const MARGIN_BYTES_MAX: u64 = 64 << 20;
 /// A small disk's margin is this part of it.
 const MARGINS_PER_DISK: u64 = 32;
+const UNUSED_MARGIN_BYTES: u64 = 256 << 10;
 const FILLED_BYTES_PER_MS_MAX: u64 = 8 << 20;
 const LOOK_GAP_MIN: Duration = Duration::from_millis(2);
 /// `fallocate` takes any amount at once.
@@ -31,6 +38,8 @@ struct WatchedFolder {
     path: PathBuf,
     /// Its time of modification, while the command is not known to write there. One that only fills a pipe needs no disk.
     unused_since: Option<SystemTime>,
+    /// Tells of writes to files with no name, which change no folder's time. It is made once the disk is down to its margin.
+    writes: Option<OwnedFd>,
 }
 
 impl DiskWatch {
@@ -57,17 +66,24 @@ impl DiskWatch {
 
     pub fn look(&mut self) -> Result<(), Excess> {
         self.gap = Duration::MAX;
-        for folder in &self.folders {
+        for folder in &mut self.folders {
             let Ok(disk) = rustix::fs::statvfs(&folder.path) else { continue };
             let margin = MARGIN_BYTES_MAX.min(disk.f_blocks.saturating_mul(disk.f_frsize) / MARGINS_PER_DISK);
             let free = disk.f_bavail.saturating_mul(disk.f_frsize);
             let lacks_inodes = disk.f_files > 0 && disk.f_favail == 0;
-            if (free < margin || lacks_inodes) && folder.may_be_used() {
+            if lacks_inodes || (free < margin && (free < UNUSED_MARGIN_BYTES || folder.may_be_used())) {
                 let left = if lacks_inodes { "no inode".to_owned() } else { mib(free) };
                 let path = folder.path.display();
                 return Err(Excess::FullDisk(format!(
                     "met a full disk, so its files may be incomplete: {left} was left for {path}"
                 )));
+            }
+            if folder.has_had_writes() {
+                let path = folder.path.display();
+                return Err(Excess::FullDisk(format!("met a full disk, so its files in {path} may be incomplete")));
+            }
+            if free >= margin {
+                folder.writes = None;
             }
             let filling = Duration::from_millis(free / FILLED_BYTES_PER_MS_MAX);
             self.gap = self.gap.min(if margin == 0 { LOOK_GAP_MAX } else { filling.clamp(LOOK_GAP_MIN, LOOK_GAP_MAX) });
@@ -78,7 +94,7 @@ impl DiskWatch {
 
 impl WatchedFolder {
     fn new(path: PathBuf, is_used: bool) -> Self {
-        let folder = Self { path, unused_since: None };
+        let folder = Self { path, unused_since: None, writes: None };
         Self { unused_since: folder.modified().filter(|_| !is_used), ..folder }
     }
 
@@ -86,7 +102,19 @@ impl WatchedFolder {
         fs::metadata(&self.path).and_then(|folder| folder.modified()).ok()
     }
 
-    fn may_be_used(&self) -> bool {
-        self.unused_since.is_none() || self.unused_since != self.modified()
+    fn may_be_used(&mut self) -> bool {
+        if self.unused_since.is_none() || self.unused_since != self.modified() {
+            return true;
+        }
+        if self.writes.is_none() {
+            let watch = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
+            self.writes = watch.filter(|watch| inotify::add_watch(watch, &self.path, WatchFlags::MODIFY).is_ok());
+        }
+        self.writes.is_none()
+    }
+
+    /// Whether it has been written to since its disk was found to be full. There may be room again by now.
+    fn has_had_writes(&self) -> bool {
+        self.writes.as_ref().is_some_and(|writes| rustix::io::ioctl_fionread(writes) != Ok(0))
     }
 }

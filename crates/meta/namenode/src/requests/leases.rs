@@ -7,12 +7,13 @@ use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Held, Outcome, Refusal, Renewal, Response};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity, Role, SessionId, TxnId};
+use pactfs_types::{Error, Format, Identity, Role, SessionId, TxnId};
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 use crate::coordinator::Coordinator;
 use crate::registry;
-use crate::rights::rights_of;
+use crate::rights::{check_still_acts_for, rights_of};
 use crate::sessions::{Narrowed, RenewalBounds, Session, too_many_open};
 use crate::txn_table::{self, Marks, SessionRow};
 
@@ -87,7 +88,8 @@ impl Coordinator {
             self.change_for(peer, |_, _| ()).await?;
             return Err(expired.into());
         };
-        if renewal.open.len() > self.listed_max() {
+        let warranted = renewal.warrants.iter().map(|(_, txns)| txns.len().max(1)).sum();
+        if renewal.open.len().max(warranted) > self.listed_max() {
             return Err(too_many_open(&session.user));
         }
         let _renewing = session.renewing.lock().await;
@@ -107,7 +109,15 @@ impl Coordinator {
         let mut open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
         if session.role == Role::Worker {
             // It may be cut off from the scheduler. Its next renewal is told that these were aborted.
-            open.retain(|&seq| !session.has_outlived_warrant(ReadView::newest(&self.store), seq));
+            let view = ReadView::newest(&self.store);
+            open.retain(|&seq| !session.has_outlived_warrant(view, seq));
+            // An earlier reign may have been the last to see a transaction's warrant.
+            if view.format_in_force() >= Some(Format(7)) {
+                let is_good = |warrant| check_still_acts_for(view, peer, &session.user, Some(warrant)).is_ok();
+                let good = renewal.warrants.iter().filter(|(warrant, _)| is_good(warrant));
+                let warranted = FxHashSet::from_iter(good.flat_map(|(_, txns)| txns));
+                open.retain(|seq| warranted.contains(seq));
+            }
         }
         let account = registry::account(ReadView::newest(&self.store), &session.user.name);
         let is_outdated =

@@ -345,7 +345,7 @@ async fn the_last_number_does_not_open_again_when_outcomes_are_forgotten() {
     let eve = namenodes.session(Role::User, "eve").await;
     eve.begin(u64::MAX, vec![mkdir("/last")], true).await.unwrap();
     eve.begin(0, vec![mkdir("/later")], true).await.unwrap();
-    let renewal = Renewal { session: eve.id, reign: Reign(0), next_seq: u64::MAX, open: vec![] };
+    let renewal = Renewal { session: eve.id, reign: Reign(0), next_seq: u64::MAX, open: vec![], warrants: Vec::new() };
     eve.ask(Request::Renew(renewal)).await.unwrap();
     while eve.ask(Request::Outcome { txn: eve.txn(0) }).await.is_ok() {
         tokio::time::sleep(Duration::from_millis(20)).await;

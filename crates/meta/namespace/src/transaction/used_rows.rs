@@ -9,7 +9,7 @@ use std::num::Wrapping;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, Kind, SYSTEM_FOLDER};
 use pactfs_types::used_rows::{
     AttributesRow, InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, UsedRows, attributes_digest, digest,
-    listing_share, permissions_digest,
+    listing_share, permissions_digest, storage_digest,
 };
 use pactfs_types::{Error, Format, InodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -74,7 +74,18 @@ impl Transaction {
         }
         // Each comes with a row that was counted at more than both take on the wire.
         self.add_attributes(&mut used);
+        self.add_link_targets(&mut used.read);
         Ok(Some(used))
+    }
+
+    fn add_link_targets(&self, read: &mut Vec<ReadRow>) {
+        if self.view().format_in_force() >= Some(Format(7)) {
+            let inodes = self.writes.rows.rows.iter().filter(|(key, _)| key.is_in(Table::Inode));
+            let targets = inodes.filter_map(|(_, row)| decode::<Inode>(row.as_deref()?).target);
+            read.extend(
+                BTreeSet::from_iter(targets.filter(|it| it.starts_with('/'))).into_iter().map(ReadRow::LinkTarget),
+            );
+        }
     }
 
     fn add_attributes(&self, used: &mut UsedRows) {
@@ -91,11 +102,43 @@ impl Transaction {
             let xattrs = view.get(&xattrs_key(id)).filter(|_| self.may(&inode, READ)).unwrap_or_default();
             Some(attributes_digest(permissions_digest(inode.mode, &inode.owner, &inode.group), &xattrs).0)
         };
-        for inode in BTreeSet::from_iter(looked_at.chain(used.inodes_written.iter().map(|(inode, _)| *inode))) {
-            let Some(found) = digest_in(self.snapshot.view(), inode) else { continue };
-            let left = digest_in(self.view(), inode).unwrap_or(found);
-            used.read.push(ReadRow::Attributes(AttributesRow { inode, found, left }));
+        let older = BTreeSet::from_iter(looked_at.chain(used.inodes_written.iter().map(|(inode, _)| *inode)));
+        let mut rows = Vec::from_iter(older.into_iter().filter_map(|inode| {
+            let found = digest_in(self.snapshot.view(), inode)?;
+            Some(ReadRow::Attributes(AttributesRow {
+                inode,
+                found,
+                left: digest_in(self.view(), inode).unwrap_or(found),
+            }))
+        }));
+        if self.view().format_in_force() >= Some(Format(7)) {
+            let named = used.names_written.iter().chain(&used.parents_made).filter_map(|row| row.occupant.inode());
+            let made = BTreeSet::from_iter(named.filter(|&inode| self.made(inode)));
+            rows.extend(made.iter().filter_map(|&inode| {
+                Some(ReadRow::Attributes(AttributesRow { inode, found: 0, left: digest_in(self.view(), inode)? }))
+            }));
+            // Links within the job's own folder count too, since its output may be linked from outside later.
+            let touched = self.writes.touches.iter().filter(|(_, touch)| touch.kind == Kind::File && touch.links != 0);
+            let changed = touched.map(|(&inode, _)| inode).chain(used.inodes_written.iter().map(|(inode, _)| *inode));
+            rows.extend(BTreeSet::from_iter(changed).into_iter().filter_map(|inode| self.counts_row(inode)));
+            rows.extend((!rows.is_empty()).then(|| ReadRow::Began(self.snapshot.position())));
         }
+        used.read.extend(rows);
+    }
+
+    fn counts_row(&self, inode: InodeId) -> Option<ReadRow> {
+        let touch = self.writes.touches.get(&inode).filter(|touch| touch.kind == Kind::File);
+        let links_gained = touch.map_or(0, |touch| touch.links);
+        let storage_in =
+            |view: ReadView<'_>| view.get::<Inode>(&Inode::key(inode)).map(|it| storage_digest(it.copies, it.coding));
+        let found = storage_in(self.snapshot.view());
+        let storage = storage_in(self.view()).filter(|&left| found.is_some_and(|found| found != left));
+        let is_gone = self.made(inode) && links_gained < 0;
+        (!is_gone && (links_gained != 0 || storage.is_some())).then_some(ReadRow::Counts {
+            inode,
+            links_gained,
+            storage,
+        })
     }
 
     fn rows_written(&self, jobs: &mut JobFolders) -> UsedRows {

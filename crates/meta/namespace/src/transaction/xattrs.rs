@@ -4,11 +4,11 @@
 //! attributes of one file conflict.
 
 use pactfs_types::op::{Kind, XATTR_BYTES_MAX, XATTR_PREFIX, XattrChange, Xattrs};
-use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, Result};
+use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, Position, Result};
 
 use super::Transaction;
 use super::resolve::{READ, Resolution, STICKY, WRITE};
-use crate::rows::{DirEntry, xattrs_key};
+use crate::rows::{DirEntry, Inode, xattrs_key};
 
 pub(super) fn xattr_bytes(xattrs: &Xattrs) -> usize {
     xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
@@ -20,6 +20,17 @@ impl Transaction {
         self.require(&inode, READ, path)?;
         self.require_still(id, READ, path)?;
         Ok(self.read(xattrs_key(id)).unwrap_or_default())
+    }
+
+    pub(super) fn expect_attributes_since(&mut self, path: &FsPath, since: Position) -> Result<()> {
+        let id = self.reach(path, Resolution::ToName)?.found()?.inode;
+        self.read_inode(id)?;
+        let _: Option<Xattrs> = self.read(xattrs_key(id));
+        let is_newer = |key| self.snapshot.view().row(&key).is_some_and(|row| row.written > since);
+        if is_newer(Inode::key(id)) || is_newer(xattrs_key(id)) {
+            return Err(Error::invalid(format!("{path} has been made, moved or given other attributes")));
+        }
+        Ok(())
     }
 
     pub(super) fn change_xattr(&mut self, path: &FsPath, name: &str, change: &XattrChange) -> Result<()> {

@@ -146,7 +146,7 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
     let (ada, eve) = (target.peer(Role::User, "ada"), target.peer(Role::User, "eve"));
     let addr = target.cluster.node(&target.coordinator).unwrap().addr;
     let (session, txn) = (SessionId(1), TxnId { session: SessionId(1), seq: 0 });
-    let renewal = Renewal { session, reign: Reign(0), next_seq: 0, open: vec![] };
+    let renewal = Renewal { session, reign: Reign(0), next_seq: 0, open: vec![], warrants: Vec::new() };
     let execute = first_request(txn, vec![]);
     let allocate = Request::Allocate {
         txn,

@@ -12,7 +12,13 @@ use super::*;
 const LISTED: u64 = 80_000;
 
 fn renewal(session: SessionId, next_seq: u64, open: impl Iterator<Item = u64>) -> Request {
-    Request::Renew(Renewal { session, reign: Reign(0), next_seq, open: open.map(|seq| (seq, Held::Nothing)).collect() })
+    Request::Renew(Renewal {
+        session,
+        reign: Reign(0),
+        next_seq,
+        open: open.map(|seq| (seq, Held::Nothing)).collect(),
+        warrants: Vec::new(),
+    })
 }
 
 /// Lists transactions that were never begun, and so far apart that each needs a row of its own when it ends.

@@ -128,7 +128,10 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     assert_denied(allocate(Some(&warrant)).await);
     assert_denied(allocate(None).await);
     let open = vec![(2, Held::Nothing), (3, Held::Nothing)];
-    thief.ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 4, open })).await.unwrap();
+    thief
+        .ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 4, open, warrants: Vec::new() }))
+        .await
+        .unwrap();
     let outcome = thief.ask(Request::Outcome { txn: TxnId { session, seq: 3 } }).await;
     assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Aborted))), "{outcome:?}");
     assert!(matches!(side_read().await, Ok(Response::Located(None))));
@@ -142,6 +145,48 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     target.cluster.kill("sched1").unwrap();
     target.cluster.sh("pactfs user revoke bob; pactfs user add bob --out bob.toml");
     assert_denied(query(&bobs, "/bob").await);
+}
+
+#[tokio::test]
+async fn a_failover_does_not_let_a_worker_keep_the_transactions_of_an_ended_job() {
+    let target = Target::with(ClusterShape { schedulers: 1, ..small() });
+    target.cluster.sh(r#"echo x | pactfs put - /in
+        printf '%s\n' 'name = "job"' 'input = ["/in"]' 'output = "/out"' 'map.command = "cat"' > job; pactfs job submit job"#);
+    let worker = target.peer(Role::Worker, "thief");
+    let warrant = await_warrant(&target.channel::<Scheduling>(&worker.network, "sched1")).await;
+    let opening = Request::OpenSession { as_user: Some(Delegation::Job(warrant.clone())), host: None, first: None };
+    let Ok(Response::Session { id: session, .. }) = worker.ask(opening).await else { panic!("it has no session") };
+    let renew = async |worker: &Peer<'_>, warranted: Vec<u64>| {
+        let (open, warrants) = (vec![(0, Held::Nothing), (1, Held::Nothing)], vec![(warrant.clone(), warranted)]);
+        worker
+            .ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 2, open, warrants }))
+            .await
+            .unwrap();
+    };
+    let is_aborted = async |worker: &Peer<'_>, seq| {
+        matches!(
+            worker.ask(Request::Outcome { txn: TxnId { session, seq } }).await,
+            Ok(Response::Outcome(Outcome::Aborted))
+        )
+    };
+    for seq in [0, 1] {
+        let (txn, warrant, (near, avoid)) =
+            (TxnId { session, seq }, Some(Box::new(warrant.clone())), Default::default());
+        worker
+            .ask(Request::Allocate { txn, first: 0, count: 1, copies: 2, near, avoid, stored_bytes: 0, warrant })
+            .await
+            .unwrap();
+    }
+    renew(&worker, vec![0, 1]).await;
+    target.cluster.kill(&target.coordinator).unwrap();
+    target.cluster.sh("pactfs mkdir /after");
+    let coordinator = target.channel(&worker.network, target.cluster.json("status")["coordinator"].as_str().unwrap());
+    let worker = Peer { coordinator, ..worker };
+    renew(&worker, vec![0]).await;
+    assert_eq!([is_aborted(&worker, 0).await, is_aborted(&worker, 1).await], [false, true]);
+    target.cluster.sh("pactfs job cancel job");
+    renew(&worker, vec![0]).await;
+    assert!(is_aborted(&worker, 0).await);
 }
 
 #[tokio::test]

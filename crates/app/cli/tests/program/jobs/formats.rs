@@ -29,7 +29,7 @@ fn a_setting_that_format_1_cannot_store_is_refused_until_the_upgrade_is_finalize
 fn a_first_site_path_outdates_only_the_jobs_that_met_a_link_which_it_redirects() {
     let cluster = Cluster::stopped(Rig::settings(1, 1));
     cluster.sh("PACTFS_NEWEST_FORMAT=3 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
-        pactfs cluster up --dir cluster; echo x | pactfs put - /in
+        pactfs cluster up --dir cluster; echo x | pactfs put - /in; pactfs mkdir /out
         pactfs ln -s /in /plain; pactfs ln -s /pactfs/in /redirected");
     for name in ["plain", "redirected"] {
         let map = format!("map.command = 'cat; pactfs cat /{name} || echo missing'");
@@ -59,4 +59,44 @@ fn a_chain_from_before_format_4_can_skip_maps_and_leaves_their_list_out() {
     cluster.try_sh("pactfs job submit first; pactfs job run second").failed(1, "first");
     cluster.sh("pactfs admin upgrade finalize; pactfs job resume first --skip-failed; pactfs job wait second");
     assert_eq!(cluster.sh("pactfs ls /second; pactfs cat /second/part-00000"), "part-00000\na\n");
+}
+
+/// It runs this program, in an older format.
+fn unfinalized(format: u16) -> Cluster {
+    let cluster = Cluster::stopped(Rig::settings(1, 1));
+    cluster.sh(&format!(
+        "PACTFS_NEWEST_FORMAT={format} pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+         pactfs cluster up --dir cluster; echo x | pactfs put - /in; echo x | pactfs put - /tool"
+    ));
+    cluster
+}
+
+#[test]
+fn a_record_without_modes_proves_nothing_once_a_mode_has_changed() {
+    let cluster = unfinalized(4);
+    let spec = "name = 'job'\ninput = ['/in']\noutput = '/out/job'\nmap.command = 'pactfs ls -l /tool'";
+    std::fs::write(cluster.scratch().join("job"), spec).unwrap();
+    check_says(&cluster.sh("pactfs job run job; pactfs admin upgrade finalize; pactfs job run job"), &["nothing ran"]);
+    cluster.try_sh("pactfs mkdir /out/exclude; pactfs job run job").failed(1, "/out has changed");
+    check_says(&cluster.sh("pactfs rm -r /out/exclude; pactfs job run job"), &["nothing ran"]);
+    cluster.try_sh("pactfs chmod 755 /tool; pactfs job run job").failed(1, "/tool has changed");
+}
+
+#[test]
+fn a_job_that_runs_across_finalizing_is_not_outdated_by_its_own_changes() {
+    for format in [5, 6] {
+        let cluster = unfinalized(format);
+        let here = cluster.scratch().display();
+        let spec = format!(
+            "name = 'job'\ninput = ['/in']\noutput = '/out'\nduplicates = false
+             setup.command = 'pactfs chmod 755 /tool; pactfs ln /tool /link'
+             map.command = 'touch {here}/mapping; until [ -e {here}/go ]; do sleep 0.1; done; cat'
+             reduce.command = 'pactfs cat /tool; cat'"
+        );
+        std::fs::write(cluster.scratch().join("job"), spec).unwrap();
+        cluster.sh("pactfs job submit job");
+        crate::support::eventually("its map had begun", || cluster.scratch().join("mapping").exists());
+        let finishing = "pactfs admin upgrade finalize; touch go; pactfs job wait job; pactfs job run job";
+        check_says(&cluster.sh(finishing), &["nothing ran"]);
+    }
 }

@@ -61,3 +61,27 @@ fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write() {
     let ended = || rig.attempts("job").into_iter().find(|it| it.outcome != AttemptOutcome::Running);
     check_says(&wait_for("first attempt", ended).reason, &["has lost a write"]);
 }
+
+#[test]
+fn an_attempt_that_met_a_full_disk_does_not_commit_though_its_folder_is_empty() {
+    let rig = Rig::without_accounts(1, 1);
+    let Some(_worker) = worker_on(&rig, "mount -t tmpfs -o size=256m,nr_inodes=2000 scratch disk") else { return };
+    rig.put("/in", "x\n");
+    // It overruns the disk slowly, and gives the room back as soon as a write fails.
+    let nameless = "import os, time\nfile = os.open('.', os.O_TMPFILE | os.O_WRONLY)\ntry:
+    while True: os.write(file, bytes(1 << 20)); time.sleep(0.002)\nexcept OSError: os.close(file)";
+    std::fs::write(rig.local.join("nameless.py"), nameless).unwrap();
+    for (name, command) in [
+        ("nameless", "python3 $LOCAL/nameless.py"),
+        (
+            "refused",
+            "mkdir ../ballast; touch $(seq -f ../ballast/%g 2000); echo kept > result; sleep 1; rm -r ../ballast",
+        ),
+    ] {
+        let stages = format!("duplicates = false\nmap.command = '{command}; cat'");
+        rig.sh(&format!("pactfs job submit {}", rig.spec(name, "/in", &stages)));
+        let ended = || rig.attempts(name).into_iter().find(|it| it.outcome != AttemptOutcome::Running);
+        check_says(&wait_for("first attempt", ended).reason, &["full disk"]);
+        rig.sh(&format!("pactfs job cancel {name}"));
+    }
+}

@@ -168,10 +168,15 @@ fn no_link_that_would_dangle_is_published() {
         "ln -s /out/job/never result",
         "ln -s /etc result",
         "ln -s result/x result",
+        "ln -s /usr/share/no-such-reference result",
+        "ln -s /usr/bin/env/x result",
+        "pactfs ln -s /usr/share/no-such-reference $PACTFS_OUT/result",
     ] {
         check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
         assert!(!rig.exists("/out/job"));
     }
+    rig.sh("pactfs mkdir /links; pactfs ln -s /usr/share/no-such-reference /links/a");
+    check_says(&rig.refused(&run("pactfs cp -r /links $PACTFS_OUT/copy")), &["/out/job/copy/a is a link"]);
     rig.sh(&run("ln -s /usr/bin/env a; ln -s a b; ln -s /pactfs/in c; ln -s /out/job/done d; ln -s /dev/null e"));
     let under_lib = run("ln -s never result").replace("pactfs job run", "sed -i s,/out/,/lib/,");
     check_says(&rig.refused(&format!("{under_lib}; pactfs job run --again local/job.toml")), &["lead nowhere"]);
@@ -180,10 +185,11 @@ fn no_link_that_would_dangle_is_published() {
 #[test]
 fn a_link_into_a_machine_folder_is_published_though_its_worker_and_scheduler_have_gone() {
     let rig = Rig::without_accounts(1, 1);
-    let worker = rig.replace_worker("", "--data own --slots 1 --machine-folders /no/such/apps --restart-grace 1s");
+    let worker = rig.replace_worker("", "--data own --slots 1 --machine-folders $LOCAL/apps --restart-grace 1s");
+    rig.sh("mkdir -p local/apps/python");
     rig.put("/in", "x\n");
     rig.arm("publishing");
-    let map = "map = { outputs = ['*'], command = 'ln -s /no/such/apps/python .' }";
+    let map = "map = { outputs = ['*'], command = 'ln -s $LOCAL/apps/python .' }";
     rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", map)));
     rig.reach("publishing");
     drop(worker);

@@ -42,6 +42,7 @@ mod rewriting;
 mod rig;
 mod rights;
 mod scheduling;
+mod script_faults;
 mod script_log;
 mod script_output;
 mod script_runs;

@@ -4,7 +4,7 @@ use std::fs;
 
 use pactfs_types::Role;
 
-use super::rig::{FAILPOINT, Rig, succeeded};
+use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 use crate::support::{can_mount, eventually};
 
 fn rig_with_input(rig: Rig) -> Rig {
@@ -133,4 +133,14 @@ fn a_task_inherits_none_of_its_workers_habits() {
     let habits =
         rig.run("habits", "/in", &once("umask; grep -cE 'Sig(Ign|Blk).*0{7}$' /proc/self/status; pactfs cat /in"));
     assert_eq!(habits, "0022\n2\na\nb\n");
+}
+
+#[test]
+fn a_shipped_folder_arrives_as_it_is_or_is_refused() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; mkdir -p local/db/a local/db/b/c; echo x > local/db/a/f");
+    let stages = "map = { files = ['db'], command = 'find db | LC_ALL=C sort' }";
+    assert_eq!(rig.run("job", "/in", stages), "db\ndb/a\ndb/a/f\ndb/b\ndb/b/c\n");
+    let spec = rig.spec("other", "/in", stages);
+    check_says(&rig.refused(&format!(r"touch local/db/$'caf\351'; pactfs job run {spec}")), &["not UTF-8"]);
 }

@@ -136,8 +136,10 @@ fn nor_what_they_did_to_it_in_its_new_place_or_in_the_folder_that_took_its_place
              map.command = '[ -e $LOCAL/{name} ] && cat $PACTFS_DATA$D/ref/*'"
         );
         rig.refused(&format!("pactfs job run {}", rig.spec(name, &format!("/{name}/in"), &stages)));
+        // Its copying has listed the folder.
+        let more = if setup == copying { "--accept $D/ref" } else { "" };
         let resume = format!(
-            "D=/{name}; {other}; touch local/{name}; pactfs job resume {name} --accept $D/genome --accept $D/store"
+            "D=/{name}; {other}; touch local/{name}; pactfs job resume {name} --accept $D/genome --accept $D/store {more}"
         );
         check_says(&rig.refused(&resume), &[&format!("the job itself changed /{name}/{named}"), "--again"]);
         assert!(!rig.exists(&format!("/out/{name}")));

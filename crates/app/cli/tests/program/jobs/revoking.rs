@@ -41,3 +41,28 @@ fn a_job_outlives_a_new_group_but_not_its_key() {
     }
     assert!(!rig.exists("/out/by-second") && !rig.exists("/out/second") && !rig.exists("/out/queued"));
 }
+
+#[test]
+fn revoking_a_key_in_the_nodes_files_ends_its_jobs_and_scripts_and_not_those_of_a_new_key() {
+    let Some(rig) = super::script_runs::rig(2) else { return };
+    rig.put("/in", "x\n");
+    let start = |name| {
+        let spec = rig.spec(name, "/in", "map.command = 'sleep 1000'");
+        rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
+        super::script_runs::submit(&rig, "", "sleep 1000")
+    };
+    let restart = "pactfs cluster down --dir cluster; pactfs cluster up --dir cluster";
+    let state = |script: &str| rig.sh(&format!("bin/sacct -XPn -j {script} -o State"));
+    let old = start("old");
+    rig.sh(&format!("pactfs user revoke --dir cluster ada; {restart}"));
+    eventually("her job had failed", || rig.json("job status --user ada old")["state"] == "failed");
+    eventually("her script was cancelled", || state(&old).contains("CANCELLED"));
+
+    rig.sh("pactfs user add ada --out ada.toml");
+    let new = start("new");
+    rig.sh(restart);
+    eventually("her new script ran", || state(&new).contains("RUNNING"));
+    let quick = rig.spec("quick", "/in", "map.command = 'sleep 2'");
+    rig.sh(&format!("pactfs --cluster ada.toml job cancel new; pactfs --cluster ada.toml job run {quick}"));
+    check_says(&state(&new), &["RUNNING"]);
+}

@@ -148,9 +148,33 @@ fn all_that_a_script_leaves_in_a_temporary_home_is_kept() {
 }
 
 #[test]
+fn a_home_is_kept_though_the_script_has_closed_or_removed_its_folder() {
+    let Some(rig) = rig(1) else { return };
+    let cases = ["", "--atomic"].into_iter().flat_map(|flags| ["chmod a-w .", "rm -r $PWD"].map(|end| (flags, end)));
+    for (n, (flags, end)) in cases.enumerate() {
+        rig.sh(&format!("{AS_ADA}; pactfs mkdir /ada/run{n}"));
+        let flags = format!("--export=HOME=/missing -D /pactfs/ada/run{n} {flags}");
+        let id = submit(&rig, &flags, &format!("mkdir ~/.cache; echo x > ~/.cache/x; {end}"));
+        check_ends(&rig, &id, &["JobState=COMPLETED"]);
+        assert_eq!(read(&rig, &format!("slurm-{id}.0.home/.cache/x")), "x\n");
+    }
+}
+
+#[test]
+fn a_home_with_a_name_that_cannot_be_stored_is_kept_as_an_archive() {
+    let Some(rig) = rig(1) else { return };
+    for flags in ["", "--atomic"] {
+        let id = submit(&rig, &format!("--export=HOME=/missing {flags}"), r"echo x > ~/$'\xff'; echo y > $TMPDIR/y");
+        check_ends(&rig, &id, &["JobState=COMPLETED"]);
+        let kept = format!("slurm-{id}.0.home");
+        assert_eq!(rig.sh(&format!("pactfs cat /ada/{kept}/{kept}.tar | tar -xO")), "x\n");
+    }
+}
+
+#[test]
 fn a_script_fails_if_its_home_cannot_be_kept() {
     let Some(rig) = rig(1) else { return };
-    rig.sh(&format!("{AS_ADA}; echo work | pactfs put - /ada/calls"));
+    rig.sh(&format!("pactfs chmod 755 /; {AS_ADA}; echo work | pactfs put - /ada/calls"));
     for (flags, command) in [("", "cp"), ("--atomic", "mv")] {
         let flags = format!("--export=HOME=/missing -D /usr -o /dev/null {flags}");
         let id = submit(&rig, &flags, &format!("{command} /pactfs/ada/calls ~/.calls"));

@@ -137,8 +137,41 @@ fn a_steps_program_is_found_in_a_relative_folder_of_the_path() {
 }
 
 #[test]
+fn a_steps_program_is_looked_for_in_its_folder_last() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "set -e; mkdir d; ln -s /bin/true a.out; ln -s /bin/false true; ln -s /bin/true d/b.out
+        srun a.out; srun true; srun -D d b.out";
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
 fn a_step_gets_no_value_from_the_export_of_an_outer_job() {
     let Some(rig) = rig(2) else { return };
-    let commands = "SLURM_EXPORT_ENV=N=1 sbatch --wait --export=ALL,N=2 --wrap 'srun printenv N | grep -x 2'";
+    let commands = "sbatch --wait --export=N=2,PATH --wrap 'unset N; srun printenv N | grep -x 2'";
+    check_ends(&rig, &submit(&rig, "--export=ALL,N=1", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn but_it_gets_the_list_that_its_user_has_set_within_that_job() {
+    let Some(rig) = rig(2) else { return };
+    let commands = "SLURM_EXPORT_ENV=ALL sbatch --wait --export=PATH --wrap 'export REF=hg38; srun printenv REF'";
+    for outer in ["", "--export=ALL,N=1"] {
+        check_ends(&rig, &submit(&rig, outer, commands), &["JobState=COMPLETED"]);
+    }
+}
+
+#[test]
+fn a_killed_srun_takes_along_a_process_with_no_environment_or_group_of_its_own() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"srun sh -c 'env -i sh -c "echo \$\$ > late; sleep 20; echo > overwritten"; :' &
+        until test -s late; do sleep 0.1; done; kill -KILL $!; while kill -0 $(< late); do sleep 0.1; done
+        test ! -e overwritten"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn an_exclusive_step_frees_its_cores_though_it_leaves_a_daemon() {
+    let Some(rig) = rig(1) else { return };
+    let commands = "srun --exclusive sh -c 'sleep 1000 >/dev/null 2>&1 &'; timeout 20 srun --exclusive true";
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }

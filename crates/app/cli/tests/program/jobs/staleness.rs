@@ -458,3 +458,59 @@ fn a_chain_is_not_outdated_by_the_mode_that_its_own_later_job_gives_a_folder() {
     check_says(&rig.sh(&format!("pactfs job submit {first}; {run}; {run}")), &["up to date"]);
     check_says(&rig.refused(&format!("pactfs chmod 777 /project; {run}")), &["/project has changed its mode"]);
 }
+
+#[test]
+fn a_new_link_or_count_of_copies_outdates_a_job_but_its_own_links_do_not() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /ref");
+    let stages = "replace = true\nmap.command = 'pactfs stat /ref > /dev/null; pactfs ln /ref $PACTFS_OUT/ref'";
+    let spec = rig.spec("job", "/in", stages);
+    for change in ["ln /ref /other", "rm /other", "set-copies 2 /ref"] {
+        check_says(&rig.sh(&format!("pactfs job run --again {spec}; pactfs job run {spec}")), &["up to date"]);
+        check_says(&rig.refused(&format!("pactfs {change}; pactfs job run {spec}")), &["has changed"]);
+    }
+}
+
+#[test]
+fn a_job_is_stale_once_its_tasks_would_be_let_into_a_snapshot_or_kept_out() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /refs/a; pactfs snapshot create v1");
+    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs cat --at v1 /refs/a || echo none'");
+    let run = format!("pactfs --cluster ada.toml job run {spec}");
+    for change in ["600 /refs/a", "644 /refs/a", "700 /refs", "755 /refs"] {
+        check_says(&rig.sh(&format!("{run} --again; echo new | pactfs put - /refs/a; {run}")), &["up to date"]);
+        check_says(&rig.refused(&format!("pactfs chmod {change}; {run}")), &["/refs/a in the snapshot v1"]);
+    }
+}
+
+#[test]
+fn a_job_is_stale_if_a_task_saw_anothers_mode_on_a_file_that_it_made_or_set_back() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; echo x | pactfs put - /older");
+    for (name, setup) in [("older", "true"), ("made", "echo x | pactfs put - /made")] {
+        let stages = format!(
+            "duplicates = false\nsetup.command = '{setup}; pactfs chmod 755 /{name}'\n\
+             map.command = '{FAILPOINT}; failpoint mapping; pactfs ls -l /{name}; pactfs chmod 644 /{name}'"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.arm("mapping");
+        rig.sh(&format!("pactfs job submit {spec}"));
+        rig.reach("mapping");
+        rig.sh(&format!("pactfs chmod 700 /{name}"));
+        rig.release("mapping");
+        check_says(&rig.refused(&format!("pactfs job wait {name}; pactfs job run {spec}")), &["changed its mode"]);
+    }
+}
+
+#[test]
+fn resuming_is_refused_for_a_new_name_in_a_folder_that_a_task_listed_and_made_again() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; echo a | pactfs put - /inbox/a");
+    let stages = "keep_going = true\nmax_attempts = 1\nreduce.command = 'test -e $LOCAL/mended && cat'
+        map.command = 'pactfs ls /inbox; pactfs rm -r /inbox; pactfs mkdir /inbox'";
+    rig.refused(&format!("pactfs job run {}", rig.spec("job", "/in", stages)));
+    let adding = "touch local/mended; echo b | pactfs put - /inbox/b; pactfs job resume job";
+    check_says(&rig.refused(adding), &["/inbox has changed"]);
+    rig.sh("pactfs rm /inbox/b; pactfs job resume job");
+}

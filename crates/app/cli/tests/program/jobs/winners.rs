@@ -3,7 +3,7 @@
 use pactfs_job_api::AttemptOutcome::{Committed, Superseded};
 use pactfs_job_api::AttemptReport;
 
-use super::rig::{Rig, wait_for};
+use super::rig::{FAILPOINT, Rig, wait_for};
 
 /// Attempt 0 at the job's one task has committed, and is held before it can report. Also returns its worker.
 fn with_unreported_commit() -> (Rig, String) {
@@ -72,4 +72,32 @@ fn a_job_that_is_cancelled_names_an_attempt_that_had_committed_unheard() {
     let (rig, _) = with_unreported_commit();
     rig.sh("pactfs job cancel job");
     assert_eq!(Vec::from_iter(rig.attempts("job").iter().map(|it| it.outcome)), [Committed]);
+}
+
+#[test]
+fn a_worker_that_reaches_the_new_scheduler_after_its_job_has_ended_still_adds_its_attempts() {
+    let rig = Rig::new(2, 1);
+    rig.put("/in", "x\n");
+    // No line is saved until the takeover.
+    rig.arm("saving-timelines");
+    rig.reach("saving-timelines");
+    rig.arm("held");
+    let command = format!(
+        "{FAILPOINT}; echo log $PACTFS_ATTEMPT >&2; [ -e $LOCAL/failed ] || {{ touch $LOCAL/failed; exit 1; }}; failpoint held"
+    );
+    rig.sh(&format!(
+        "pactfs job submit {}",
+        rig.spec("job", "/in", &format!("duplicates = false\nmap.command = '{command}'"))
+    ));
+    rig.reach("held");
+    let workers = rig.nodes(pactfs_types::Role::Worker);
+    workers.iter().for_each(|worker| rig.pause(worker).unwrap());
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    rig.sh("pactfs job cancel job");
+    assert!(rig.attempts("job").is_empty());
+    workers.iter().for_each(|worker| rig.resume(worker).unwrap());
+    let attempts = wait_for("pair of lines", || Some(rig.attempts("job")).filter(|all| all.len() == 2));
+    let mut logs = Vec::from_iter(attempts.iter().map(|it| &it.stderr[..]));
+    logs.sort_unstable();
+    assert_eq!(logs, ["log 0\n", "log 1\n"]);
 }

@@ -1,0 +1,13 @@
+# A script was blamed when its `sbatch` met an outage
+
+**Showed.** The datanodes were away for 40 s while a script submitted its next stage. It was `FAILED` for good, or `COMPLETED` with that stage never submitted.
+
+**Cause.** Its worker gave up on the scheduler after a minute, or at its first error, and did not count that as trouble of the system's.
+
+**Fix.** The worker asks until it has an answer. Every request may be repeated. Requeueing was rejected, since it would restart a workflow's driver for one `squeue`.
+
+**Test.** `a_scripts_sbatch_waits_out_an_outage_of_the_datanodes`.
+
+**Cost.** Such a command hangs for as long as the outage lasts.
+
+**Found by.** An independent test of jobs and batch scripts, on 0.6.0.
