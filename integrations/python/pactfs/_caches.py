@@ -102,10 +102,15 @@ class _Transaction(fsspec.transaction.Transaction):
     fs: Any
     _usual: Any
     overlay: Overlay | None = None
-    _has_ended = False
+    _is_entered = _has_ended = False
+
+    def __enter__(self) -> _Transaction:
+        self.start()
+        self._is_entered = True
+        return self
 
     def start(self) -> None:
-        if self.overlay and self.overlay.waiting:
+        if self._is_entered or (self.overlay and self.overlay.waiting):
             self.complete(commit=False)
             raise errors._of("invalid", "transactions do not nest; the one that was open is now aborted")
         cache = self.fs
@@ -192,7 +197,8 @@ def _open_draft(cache: Any, path: str, mode: str, compression: str | None, optio
         transaction.writers.add(file)
     elif files and files._in_transaction:
         files._opened_for_writing(file)
-    elif "b" in mode:
+    else:
+        # Text too: fsspec's own is uploaded as it is collected, and a program may have counted on that.
         draft.owe_to_process()
     return file
 

@@ -218,9 +218,10 @@ def test_the_filesystem_beneath_a_cache_can_be_kept_from_within_its_transaction(
     assert beneath.cat(path) == beneath.client.read(path) == b"two"
 
 
-def test_a_caches_transactions_do_not_nest(client, cache, home):
+@pytest.mark.parametrize("names", [[], ["outer"]])
+def test_a_caches_transactions_do_not_nest(client, cache, home, names):
     with pytest.raises(errors.Invalid, match="nest"), cache.transaction:
-        cache.pipe(f"{home}/outer", b"")
+        cache.pipe({f"{home}/{name}": b"" for name in names})
         with cache.transaction:
             cache.pipe(f"{home}/inner", b"")
     with cache.start_transaction():

@@ -244,6 +244,7 @@ def test_a_cache_of_fsspecs_uploads_no_file_that_was_dropped(client, home, cache
     del file
     gc.collect()
     assert client.read(f"{home}/f") == b"old"
+    expect_loss(client, f"{home}/f")
 
     with spec.open(f"{home}/f", "w") as file:
         file.write("whole")
