@@ -8,7 +8,7 @@ The kernel gives no better means. `mmap`, `mprotect` and a store to a cached pag
 
 ## Options
 
-They were weighed by reading, and only the last was built.
+Only the last two were built.
 
 | rule | outcome |
 |---|---|
@@ -17,19 +17,20 @@ They were weighed by reading, and only the last was built.
 | Send `SIGBUS` when a write-back is refused | It is too late at exit, and the request does not say who has stored. |
 | Merge, let the later store win, and delete every guess | The simplest. But a counter that is raised in an outdated page would undo a confirmed write, where it now gets `SIGBUS`. |
 | Merge, refuse a conflict, and delete every guess | That counter's store would be lost in silence, where it now gets `SIGBUS`. |
-| Merge, refuse a conflict, and keep `SIGBUS` for pages that another has changed | Chosen. No guess was added, and the old ones now decide only about pages that both clients use. |
+| Merge by comparing bytes, and keep `SIGBUS` only for pages that another has changed | Built in 568c6bf7, and undone. An independent test had an old store land in a file that had since been rewritten, since equal bytes passed for unwritten. A refused `write` committed with its page. And [stores that had got `SIGBUS` were lost](bugs/read-then-map-gets-sigbus.md). |
+| Merge by comparing extents, and keep `SIGBUS` as it is | Chosen. It only saves stores that were lost before, and where it cannot they are refused as before. It deletes no guess. |
 
 ## The rule
 
-A page that comes back is compared with its twin in the node's version, as in TreadMarks. The bytes that differ are laid over the newest version, in a commit that names that version (`merging.rs`).
+Pages that come back are laid over the newest version only where nobody has written since: where both versions have the same extents, or the file has only been appended to. The commit names that version (`merging.rs`).
 
-- If the other has changed one of those bytes too, nothing is merged.
-- A store that an `msync` or an unlock waits for, or that was made under a lock, is refused as before. Its program hears of that, and may rely on what it has read.
-- A store of a byte's old value cannot be seen. So if both have changed one page, the stores are merged and are also reported as lost, to `close`, `msync` and the next rename.
-  For the same reason, two unordered stores to one number can leave bytes of each, if each has changed only bytes that the other has not.
+- If a byte has been stored to anywhere else, nothing is merged. A hole counts as written, since it may have been cut off and made again. So does the whole of a page that another mount has stored to, and whatever has been compacted.
+- Nothing is merged for a program that takes locks on the file, nor if an `fsync` or an unlock waits for it, nor once the pages may hold the bytes of a refused `write`. Somebody hears of those refusals.
+- A store of a byte's old value cannot be seen. So if both have written one page, the rest of it is merged, and it is also reported as lost, to `close`, `msync` and the next rename.
+- A merge that others overtake nine times is refused.
 
-What is left is [a store to a byte that another has changed](bugs/store-to-a-changed-byte-is-lost.md), whose record has the proof.
+What is left is [a store that cannot be merged](bugs/store-to-a-changed-byte-is-lost.md), whose record has the proof.
 
 ## What it costs
 
-A merge reads the stored pages in both versions, and keeps them in `$TMPDIR` while the file stays open. A mapping that holds the lease of the newest version pays nothing. This was not timed.
+A merge locates the stored pages in both versions, and keeps them in `$TMPDIR` while the file stays open. A mapping that holds the lease pays nothing. This was not timed.

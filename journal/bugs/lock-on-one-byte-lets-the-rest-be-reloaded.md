@@ -10,7 +10,7 @@
 
 **Why the rest is open.** A program that goes on to lock another byte makes the same calls as one that marks a file as in use and then takes its turn, which must be reloaded and may write anything. To tell them apart, a version would have to say whether its writer held a lock. That needs a new stored field, and was not built. See [the options](../mount-rules.md#what-a-lock-guards).
 
-The mount now [hears what is read again](upgrade-refuses-a-program-that-read-again.md), so that guard could be kept across a lock on other bytes. It was weighed, and not built: it would refuse a program that reads once, and then overwrites a status field in each turn.
+That guard could be kept across a lock on other bytes. It was weighed, and not built: the mount [cannot tell what has been read again](upgrade-refuses-a-program-that-read-again.md), so it would refuse a program that marks its file and takes turns.
 That program is right on a disk, while the script's loses the same update on a disk, since the command takes no lock.
 
 **Test.** `mount::under_locks::a_converted_lock_lets_nothing_be_undone_that_was_written_beneath_it`, and `bugs/open/lock-on-one-byte-lets-the-rest-be-reloaded` for the rest.

@@ -1,13 +1,15 @@
-# A program that only looks at an overwritten page of a late writable mapping gets `SIGBUS` (open)
+# A program that only looks at a late writable mapping gets `SIGBUS` (open)
 
 **Showed.** A program opened a file for writing, another mount appended, and the program then read it, mapped it and looked at a byte. It died, though it would have locked before any store. 0.5.0 ran it.
 
-**Cause.** The first touch of such a mapping failed if the file had changed at all. The mount cannot tell a load from a store.
+**Cause.** Pages that were read without the lease are dropped at an `fstat`, and a writable mapping's first touch then fails if the file has changed. The mount cannot tell a load from a store.
 
-**Fixed in part.** It fails only if another client has changed bytes of that very page. Appends change none. The mapping keeps the lease, and its stores are [merged](../merged-stores.md).
+**Tried and undone.** In 568c6bf7 the touch failed only at a page whose bytes had changed. The mapping kept the lease, and its stores were [merged](../merged-stores.md). The look then succeeded.
+But an independent test lost stores in silence in four ways, each of which had got `SIGBUS` before: beside another's lock, under `flock(1)`, beside another's `fsync`, and beside a writer of the same mount, whom no lease holds back.
 
-**Why the rest cannot be fixed.** A program that looks at an overwritten page, and one that then stores to the overwritten byte, send the same requests until the second has exited. So either both die, or [that store is lost in silence](store-to-a-changed-byte-is-lost.md). A silent loss is worse than a crash.
+**Why it is open.** Once the look has succeeded, a store to that page sends no request before its program has exited. It is saved only if nobody writes those bytes meanwhile, or else [is lost in silence](store-to-a-changed-byte-is-lost.md).
+If they have been overwritten already, that is certain, and no fix is possible. After a mere append it would take shutting out the mount's own writers too, which was not built. A silent loss is worse than a crash.
 
-**Test.** `mount::late_mappings::pages_that_nobody_has_changed_can_be_used_and_their_mapping_keeps_the_lease`, and `bugs/open/read-then-map-gets-sigbus` for the rest.
+**Test.** `bugs/open/read-then-map-gets-sigbus`.
 
 **Found by.** An independent test of the mends to the mount.

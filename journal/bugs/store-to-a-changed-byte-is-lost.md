@@ -5,6 +5,8 @@
 **Cause.** Such a store cannot be [merged](../merged-stores.md), and the stores that commit with it are refused too. Only `msync` and `close` can report that. A store of the value that the byte had in the program's own version is not even seen.
 A mapping is in this state if it has no lease and its page was cached already: by a `read`, by a look before `mprotect`, or because its descriptor has `O_APPEND`, has met a lock or has taken one before.
 
+[Some other stores are not merged either](../merged-stores.md#the-rule), where the mount cannot prove that it would undo nothing, or takes it that somebody will be told. The proof below does not cover those.
+
 **Why no fix is possible.** Take two programs that open a file, let another client overwrite a byte, read it, map it, close it and exit. One also stores to that byte.
 
 1. The other's write must succeed, since an idle holder gives way (M16). The read must succeed with the old byte (M8), and leaves its page in the cache.

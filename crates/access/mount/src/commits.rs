@@ -95,7 +95,6 @@ impl Tree {
             && !self.is_transaction
             && self.versions_of(node).iter().filter(|other| other.number != node.number).any(stays_secured);
         if must_wait {
-            node.state.lock().is_mapped_behind = false;
             node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.is_recalled = true);
             self.lease_news.notify_one();
         }
@@ -152,6 +151,7 @@ impl Tree {
             let expect =
                 |path: &FsPath| version.map(|_| Op::ExpectOpen { path: path.clone(), inode: node.inode, version });
             let (txn, sent) = self.send(node, rebased.as_ref().map_or(layer, |(layer, _)| layer), expect).await;
+            node.state.lock().merged_by = txn.filter(|_| sent.is_ok() && version.is_some() && !layer.only_appends);
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
             {
                 let state = &mut *node.state.lock();
@@ -176,10 +176,7 @@ impl Tree {
                     state.diverge_at(state.settled_size);
                     return Ok(());
                 }
-                ErrorKind::Exists if version.is_some() => {
-                    self.set_back(node, FuseError(Errno::EBUSY));
-                    return Ok(());
-                }
+                ErrorKind::Exists if version.is_some() && resends < RESENDS_MAX => resends += 1,
                 ErrorKind::Exists if (layer.only_appends || may_merge) && !is_diverged => {
                     node.state.lock().diverge();
                     return Ok(());
@@ -418,7 +415,7 @@ impl Tree {
         }
         let mut state = node.state.lock();
         if state.loss.is_none() {
-            (state.loss, state.is_mapped_behind) = (Some(fault), false);
+            state.loss = Some(fault);
             state.diverge();
             state.layers().for_each(Layer::cancel_charge);
             drop(state);

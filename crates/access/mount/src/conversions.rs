@@ -2,18 +2,22 @@
 //!
 //! A lock on a few bytes may stand for the whole file, or only for them. For the second kind the conversion must reload the rest.
 //! An owner of the first kind relies on what it read before, since it has held its lock throughout. So until it locks other bytes,
-//! or unlocks, it may not write over those that the reload has changed, unless they have been read again. The node's pages are
-//! dropped, so that we hear of that.
+//! or unlocks, it may not write over those that the reload has changed.
+//!
+//! Beneath a lock on the whole file the reload can only have added appends. Those may go once the same descriptor has read them. The
+//! node's pages are dropped, so that we hear of that. It would not do for overwritten bytes, since the kernel reads more than is asked.
 
 use std::ops::Range;
 use std::sync::Arc;
+
+use rangemap::RangeSet;
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::{Conversion, OpenFile};
 use crate::read_ahead::ReadSource;
-use crate::state::{Base, State};
+use crate::state::Base;
 
 const COMPARED_BYTES: u64 = 4 << 20;
 
@@ -30,28 +34,26 @@ impl Node {
     }
 }
 
-impl State {
-    /// Whoever has read the last byte has also seen where the file ends.
-    pub fn note_read(&mut self, range: &Range<u64>) {
-        let end = if range.end < self.stat.size { range.end } else { u64::MAX };
-        self.rereads.retain(|reread| reread.upgrade().inspect(|it| it.lock().insert(range.start..end)).is_some());
-    }
-}
-
 impl OpenFile {
+    /// Whoever has read the last byte has also seen where the file ends.
+    pub fn note_read(&self, range: &Range<u64>) {
+        if let Some(Conversion { reread: Some(reread), after, .. }) = &mut *self.conversion.lock() {
+            reread.insert(range.start..if range.end < after.size() { range.end } else { u64::MAX });
+        }
+    }
+
     /// For a lock that has been given. `converted` is what the node showed just before its reload, if the owner has had all those
     /// bytes locked throughout. A `flock` that waited has not. Returns whether the pages must be dropped.
-    pub fn note_lock(&self, owner: Owner, converted: Option<Shown>) -> bool {
+    pub fn note_lock(&self, owner: Owner, converted: Option<Shown>, is_of_whole_file: bool) -> bool {
         let after = self.node.shown();
         let taking = self.node.shared.locks.table.lock().taking(owner);
         match converted.zip(after).zip(taking) {
             Some(((before, after), _)) if before.moves == after.moves => false,
             Some(((before, after), taking)) => {
-                let reread = Arc::default();
-                self.node.state.lock().rereads.push(Arc::downgrade(&reread));
+                let reread = is_of_whole_file.then(RangeSet::new);
                 let (taken_at, before, after) = (taking.tick, before.base, after.base);
                 *self.conversion.lock() = Some(Conversion { owner, taken_at, before, after, reread });
-                true
+                is_of_whole_file
             }
             None => {
                 *self.conversion.lock() = None;
@@ -68,7 +70,7 @@ impl OpenFile {
             return Ok(());
         }
         let end = range.end.min(before.size().max(after.size()));
-        let unseen = Vec::from_iter(reread.lock().gaps(&(range.start..end.max(range.start))));
+        let unseen = Vec::from_iter(reread.unwrap_or_default().gaps(&(range.start..end.max(range.start))));
         let parts = |Range { start, end }: Range<u64>| {
             (start..end).step_by(COMPARED_BYTES as usize).map(move |start| start..end.min(start + COMPARED_BYTES))
         };

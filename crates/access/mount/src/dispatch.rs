@@ -173,7 +173,7 @@ impl Filesystem for Dispatch {
                     }
                     file => {
                         let file = file?;
-                        tree.secure_if_mapped(&file, range.clone(), thread).await?;
+                        tree.secure_if_mapped(&file, thread).await?;
                         tree.read(&file, range).await
                     }
                 }

@@ -89,7 +89,7 @@ pub struct Layer {
     pub begun: Instant,
     /// If so it can be committed at the file's true end, whatever others have done.
     pub only_appends: bool,
-    /// Whether it has only stores to mappings, which were made under no lock.
+    /// Whether it has only stores to mappings, by programs that take no lock on its file.
     pub only_stores: bool,
     /// The open file that has made all its edits, if one has.
     pub sole_editor: Option<FileHandle>,

@@ -136,7 +136,7 @@ impl Tree {
     /// Returns whether it is secured.
     fn note_opened(&self, node: &Node) -> bool {
         let state = &mut *node.state.lock();
-        if state.uses_lease() {
+        if state.is_secured {
             state.busy_until = state.busy_until.max(Instant::now() + OPENER_IDLE_TIME);
         }
         state.is_secured
@@ -245,7 +245,7 @@ impl Tree {
             let state = version.state.lock();
             let mut others = state.files.iter().filter(|file| but.is_none_or(|but| but.handle != file.handle));
             state.has_writes_in_place()
-                || (state.uses_lease() && !state.is_private && others.any(|it| it.writes_in_place()))
+                || (state.is_secured && !state.is_private && others.any(|it| it.writes_in_place()))
         })
     }
 
@@ -255,10 +255,7 @@ impl Tree {
     }
 
     fn end_tenure(&self, node: &Node) {
-        for version in self.versions_of(node) {
-            let state = &mut *version.state.lock();
-            (state.is_secured, state.is_mapped_behind) = (false, false);
-        }
+        self.versions_of(node).iter().for_each(|version| version.state.lock().is_secured = false);
         let kept = self.leased.lock().remove(&node.inode);
         node.shared.tenure.lock().take();
         kept.inspect(|kept| self.give_back(kept));
@@ -314,7 +311,7 @@ impl Tree {
                     // Not an older version's appends, which may be waiting for this very lease.
                     let in_place = versions.iter().filter(|version| {
                         let state = version.state.lock();
-                        state.uses_lease() || state.has_writes_in_place()
+                        state.is_secured || state.has_writes_in_place()
                     });
                     let vacate = async |version: &Arc<Node>| {
                         let is_free = tree.vacate_mappings(version).await;

@@ -13,11 +13,12 @@ use rustc_hash::FxHashMap;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fence;
 use crate::lock_table::Taking;
-use crate::nodes::Node;
+use crate::names::find_path;
+use crate::nodes::{Link, Node, join};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
 use crate::processes::{Descriptor, first_open_in, has_exited, has_one_thread, inspect, lineage};
-use crate::tree::{Tree, describe, known_paths};
+use crate::tree::{Tree, describe};
 
 /// Each may need a thread for the door.
 const COMMITS_AT_ONCE_MAX: usize = 32;
@@ -130,7 +131,7 @@ impl Tree {
         let collected = self.collect_stores(node).await;
         let is_written = node.state.lock().edited_at > taking.tick;
         if is_written {
-            node.state.lock().awaited_at = self.tick();
+            node.state.lock().note_awaited(self.tick());
         }
         let Err(fault) = collected.and(if is_written { self.flush(node, None).await } else { Ok(()) }) else {
             return Ok(());
@@ -156,7 +157,15 @@ impl Tree {
 /// Whether another file has a name by which this removed one was known. In doubt it has.
 async fn is_replaced(node: &Node) -> bool {
     let Some(tenant) = node.state.lock().layers().next().map(|layer| layer.author.tenant.clone()) else { return false };
-    for path in known_paths(node) {
+    for Link { folder, name } in node.names() {
+        let path = match find_path(&tenant.files, &folder).await.and_then(|folder| join(&folder, &name)) {
+            Ok(path) => path,
+            // Its folder has been removed, and may have been replaced too.
+            Err(_) => match folder.path().and_then(|folder| join(&folder, &name)) {
+                Ok(path) => path,
+                Err(_) => continue,
+            },
+        };
         match tenant.files.lstat(&path).await {
             Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
             _ => return true,

@@ -125,7 +125,8 @@ impl Tree {
             self.reduce(asked, &kept).await;
             self.outwait(request, asked, obstacle?, process, waits).await?;
         };
-        if asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction)) {
+        let is_of_whole_file = asked.range.start == 0 && asked.range.end > i64::MAX as u64;
+        if asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction), is_of_whole_file) {
             _ = self.door.visit(node, Errand::Purge).await;
         }
         if !self.max_age.is_zero() {

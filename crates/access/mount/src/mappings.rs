@@ -4,16 +4,14 @@
 //! mapping gives way if its descriptor has asked for a lock and none is held here, or if another client holds one.
 //!
 //! A descriptor may also be mapped after it has given way. Its pages were dropped then, so its first touch asks us for one. That
-//! waits for the lease. It fails if another client has changed that page, which its program gets as `SIGBUS`, since stores to it might
-//! not [merge](crate::merging). Those to any other page will, so the mapping keeps the lease though its version is outdated.
+//! waits for the lease, and fails if the file has changed, which its program gets as `SIGBUS`.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use pactfs_types::open_files::{Lock, LockKind};
 
 use crate::door::Errand;
-use crate::fault::{FuseError, Result};
+use crate::fault::Result;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Stance};
@@ -38,7 +36,7 @@ impl Tree {
         let is_locked = node.shared.locks.table.lock().has_exclusive();
         let mut storers = {
             let state = node.state.lock();
-            if state.uses_lease() { state.files.clone() } else { Vec::new() }
+            if state.is_secured { state.files.clone() } else { Vec::new() }
         };
         storers.retain(|it| may_store_unlocked(it) || (it.may_store() && is_locked));
         let Some(grip) = storers.first().map(|it| &it.grip) else { return true };
@@ -68,7 +66,7 @@ impl Tree {
     }
 
     /// In doubt it is. One that is read-only counts, since `mprotect` can change that.
-    async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
+    pub async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
         let Some(mut openers) = storers.iter().map(|it| it.process).collect::<Option<Vec<_>>>() else { return true };
         openers.dedup();
         let shown = self.door.kernel_file(node.inode);
@@ -77,30 +75,13 @@ impl Tree {
     }
 
     /// Call this before a read, which may be for a page that is about to be stored to.
-    pub async fn secure_if_mapped(self: &Arc<Self>, file: &OpenFile, range: Range<u64>, thread: u32) -> Result<()> {
+    pub async fn secure_if_mapped(self: &Arc<Self>, file: &OpenFile, thread: u32) -> Result<()> {
         if self.is_mapped_late(file, thread).await {
-            match self.secure(file).await {
-                Ok(()) => file.node.state.lock().has_given_way = false,
-                Err(FuseError::STALE) => self.map_behind(file, range).await?,
-                Err(fault) => return Err(fault),
-            }
+            self.secure(file).await?;
+            file.node.state.lock().has_given_way = false;
         }
         file.node.state.lock().has_new_pages = true;
         Ok(())
-    }
-
-    /// If this fails for pages that the kernel reads ahead, it asks again for the one that was touched.
-    async fn map_behind(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
-        let node = &file.node;
-        let _turn = node.shared.turn.lock().await;
-        let end = {
-            let state = &mut *node.state.lock();
-            state.check_no_loss()?;
-            state.is_mapped_behind = true;
-            range.end.min(state.settled_size).max(range.start)
-        };
-        let (own, theirs) = node.twins(&self.pin(&file.grip).await?, range.start..end).await?;
-        if own == theirs { Ok(()) } else { Err(FuseError::STALE) }
     }
 
     /// Whether a read by this thread may be for a mapping that was made after its descriptor gave way.

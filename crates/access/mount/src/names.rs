@@ -452,7 +452,7 @@ fn expect_last_link(path: &FsPath, file: Option<InodeId>) -> Step {
 }
 
 /// Where a node is now, whoever has moved it.
-async fn find_path(files: &Files, node: &Node) -> Result<FsPath> {
+pub async fn find_path(files: &Files, node: &Node) -> Result<FsPath> {
     let find = Op::Find { inode: node.inode, seen_at: node.path().unwrap_or_else(|_| FsPath::root()) };
     let found = files.run(vec![find]).await.map_err(FuseError::of_known_file)?.pop();
     if let Some(Answer::Path(path)) = found { Ok(path) } else { Err(FuseError::IO) }

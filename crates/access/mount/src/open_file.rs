@@ -46,8 +46,8 @@ pub struct Conversion {
     pub taken_at: u64,
     pub before: Arc<Base>,
     pub after: Arc<Base>,
-    /// What the kernel has asked for since.
-    pub reread: Arc<Mutex<RangeSet<u64>>>,
+    /// For a lock on the whole file: what the kernel has since read by this open file.
+    pub reread: Option<RangeSet<u64>>,
 }
 
 impl Deref for OpenFile {

@@ -25,17 +25,17 @@ impl Tree {
     /// The kernel would take a short answer for the end of the file.
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (range, base, spill, layers) = {
-            let mut state = self.wait_for_cut(&file.node, range.end).await?;
+            let state = self.wait_for_cut(&file.node, range.end).await?;
             let range = range.start..range.end.min(state.stat.size);
             if range.is_empty() {
                 return Ok(Vec::new());
             } else if state.is_broken_off && state.sound_size.is_some_and(|size| range.end > size) {
                 return Err(FuseError::STALE);
             }
-            state.note_read(&range);
             let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
             (range, state.base.clone(), state.spill.clone(), layers)
         };
+        file.note_read(&range);
         let mut patches = match spill {
             Some(spill) => spill.read().await.patches_in(&range).await?,
             None => Vec::new(),

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,7 +14,6 @@ use pactfs_client::Files;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
 use pactfs_types::{FsPath, InodeId, Position, TxnId};
-use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio::sync::RwLock;
 
@@ -102,12 +101,12 @@ pub struct State {
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
-    /// Whether it is outdated, and keeps the lease for a [late mapping](crate::mappings) all the same.
-    pub is_mapped_behind: bool,
     /// The tick of the last call that reports whether its stores have committed. Earlier layers are not [merged](crate::merging).
+    /// It is the last tick of all once the pages may hold refused bytes, which must not pass for stores.
     pub awaited_at: u64,
-    /// What each [conversion](crate::conversions) of a lock has since seen read.
-    pub rereads: Vec<Weak<Mutex<RangeSet<u64>>>>,
+    /// The commit that last merged its stores, and the ranges that are known to have been theirs then.
+    pub merged_by: Option<TxnId>,
+    pub merged: RangeSet<u64>,
     /// Whether it has let the lease go while it could be mapped for writing without a lock.
     pub has_given_way: bool,
     /// How often it has moved on to a version that its own commits did not make.
@@ -180,9 +179,9 @@ impl State {
             is_private: false,
             is_log: false,
             is_secured: false,
-            is_mapped_behind: false,
             awaited_at: 0,
-            rereads: Vec::new(),
+            merged_by: None,
+            merged: RangeSet::new(),
             has_given_way: false,
             moves: 0,
             has_new_pages: false,
@@ -254,7 +253,7 @@ impl State {
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
         (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
-        (self.is_broken_off, self.is_mapped_behind, self.has_new_pages) = (false, false, true);
+        (self.is_broken_off, self.has_new_pages, self.merged_by, self.awaited_at) = (false, true, None, 0);
         self.moves += 1;
         self.lineage.clear();
     }
@@ -318,12 +317,11 @@ impl State {
     pub fn unsecure(&mut self) -> bool {
         let is_clean = !self.has_writes_in_place();
         self.is_secured &= !is_clean;
-        self.is_mapped_behind &= !is_clean;
         is_clean
     }
 
-    pub fn uses_lease(&self) -> bool {
-        self.is_secured || self.is_mapped_behind
+    pub fn note_awaited(&mut self, tick: u64) {
+        self.awaited_at = self.awaited_at.max(tick);
     }
 
     pub fn may_merge(&self, layer: &Layer) -> bool {
@@ -399,8 +397,7 @@ impl State {
 
     /// Whether another's commit would cost it writes that it has accepted.
     pub fn has_writes_in_place(&self) -> bool {
-        self.is_dirty()
-            && self.layers().any(|layer| !self.floats(layer) || (layer.only_stores && self.is_mapped_behind))
+        self.is_dirty() && self.layers().any(|layer| !self.floats(layer))
     }
 }
 

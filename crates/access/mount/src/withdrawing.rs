@@ -39,7 +39,13 @@ impl State {
 
 impl Tree {
     /// For a file that is being released after a failed `close`, beside other writers.
-    pub fn withdraw_closed(&self, file: &OpenFile) {
+    pub async fn withdraw_closed(&self, file: &OpenFile) {
+        // A mapping has the bytes in its pages, and could not be told that its stores are refused.
+        let mut storers = file.node.state.lock().files.clone();
+        storers.retain(|it| it.may_store() && !it.appends);
+        if !storers.is_empty() && self.is_mapped(&file.node, &storers).await {
+            return;
+        }
         let fault = {
             let state = &mut *file.node.state.lock();
             let is_own = |layer: &Layer| layer.sole_editor == Some(file.handle);
@@ -49,6 +55,7 @@ impl Tree {
             if !state.is_only_appended_to() {
                 state.seal();
                 state.diverge();
+                (state.has_given_way, state.has_new_pages, state.awaited_at) = (true, true, u64::MAX);
             }
             state.withdrawn.push(file.handle);
             fault

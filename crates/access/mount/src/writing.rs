@@ -20,7 +20,7 @@ use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::opener::Opener;
+use crate::opener::{Opener, Stance};
 use crate::processes::writes_made_by;
 use crate::state::State;
 use crate::tree::{Tree, describe};
@@ -69,6 +69,7 @@ impl Tree {
             edited = self.commit_if_last_frame(file, *offset, data).await;
         }
         if edited.is_err() && written.is_some() {
+            file.node.state.lock().awaited_at = u64::MAX;
             self.purge(&file.node).await;
         }
         edited
@@ -236,8 +237,6 @@ impl Tree {
 
     fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit, fence: Option<LockHolder>) -> Result<()> {
         let stores = matches!(edit, Edit::WriteBack { .. });
-        let may_merge =
-            stores && !self.is_transaction && fence.is_none() && file.node.shared.locks.table.lock().is_empty();
         let mut guard = file.node.state.lock();
         let state = &mut *guard;
         state.is_told |= state.loss.is_some() && !stores;
@@ -252,6 +251,9 @@ impl Tree {
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
+        // A program that takes locks relies on what it has read, and hears of a refusal from its unlock.
+        let takes_locks = state.files.iter().any(|it| it.may_store() && it.stance != Stance::Holding);
+        let may_merge = stores && !self.is_transaction && !takes_locks;
         let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log), stores, may_merge };
         match edit {
             Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {

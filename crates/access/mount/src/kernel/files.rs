@@ -188,7 +188,7 @@ impl KernelRequests {
         if !file.access.write {
             return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(&node))?);
         }
-        node.state.lock().awaited_at = self.tree.tick();
+        node.state.lock().note_awaited(self.tree.tick());
         self.tell(&file, self.tree.commit(&node).await)?;
         Ok(file.check_may_write()?)
     }

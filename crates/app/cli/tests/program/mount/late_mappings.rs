@@ -22,7 +22,7 @@ fn one_of_a_changed_file_gets_sigbus_though_it_follows_a_read_but_not_if_it_is_r
             mmap.mmap(file, os.fstat(file).st_size)[0] = 1
         def after_giving_way(use):
             file = os.open("here/f", os.O_RDWR)
-            open("there/f", "r+b", 0).write(use.__name__[:1].encode())
+            open("there/f", "r+b", 0).write(b"2")
             use(file)
         print(*[ended(after_giving_way, use) for use in (look, read_and_store)])"#;
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
@@ -130,21 +130,24 @@ fn a_mapping_goes_on_being_merged_and_its_close_fails_once_a_page_is_in_doubt() 
     assert_eq!(said, "None a2\nNone b2\nESTALE b2c\nESTALE bd2c\n");
 }
 
+/// The other writes the very values that the bytes had. A refused `write` leaves its bytes in a page that is written back.
 #[test]
-fn pages_that_nobody_has_changed_can_be_used_and_their_mapping_keeps_the_lease() {
+fn a_merge_undoes_no_write_and_commits_none_that_was_refused() {
     let program = r#"
-        def use(change):
-            file = os.open("there/f", os.O_RDWR)
-            sh(change)
-            os.read(file, 1)
-            pages = mmap.mmap(file, 0)
-            print(pages[:1], attempt(open, "here/f", "r+"), end=" ", flush=True)
-            pages[:1] = b"1"
-        for change in "printf 2 | pactfs write --append /f", "printf 2 | pactfs write --offset 4096 /f":
-            sh("printf %5000s | tr ' ' . > there/f")
-            print(ended(use, change), open("there/f").read().replace(".", ""), flush=True)"#;
-    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], &format!("{HELPERS}{program}")) else { return };
-    assert_eq!(said, "b'.' EBUSY 0 12\n".repeat(2));
+        for case, change in enumerate(["printf 2... > there/0", "printf . | pactfs write --offset 3 /1", "truncate -s 0 there/2; truncate -s 4 there/2", "printf 2 1<> there/3"]):
+            sh("truncate -s 4 here/2" if case == 2 else f"printf .... > here/{case}")
+            file = os.open(f"here/{case}", os.O_RDWR | os.O_APPEND)
+            pages = mmap.mmap(file, 4)
+            pages[0], sh(change)
+            theirs = sh(f"pactfs cat /{case}")
+            pages[3:] = b"1"
+            if case == 3:
+                fcntl.fcntl(file, fcntl.F_SETFL, 0)
+                assert attempt(os.pwrite, file, b"R", 1) == "ESTALE"
+            pages.close()
+            print(attempt(os.close, file), sh(f"pactfs cat /{case}") == theirs)"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "ESTALE True\n".repeat(4));
 }
 
 #[test]

@@ -241,3 +241,19 @@ fn writes_whose_close_has_failed_are_given_up_beside_any_idle_writer() {
     let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
     assert_eq!(said, "EIO EIO EIO EIO\nESTALE None 0\n1 None 01\n1 None 01\nESTALE None 0\n");
 }
+
+#[test]
+fn anothers_failed_close_costs_a_mapping_nothing() {
+    let program = r#"
+        sh("printf 00 > here/f")
+        pages = mmap.mmap(os.open("here/f", os.O_RDWR), 2)
+        pages[0]
+        sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
+        os.write(file := os.open("here/f", os.O_WRONLY), b"X")
+        print(attempt(os.close, file))
+        sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; echo | pactfs put - /back")
+        pages[1:] = b"1"
+        print(attempt(pages.flush), open("there/f").read()[1:])"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
+    assert_eq!(said, "EIO\nNone 1\n");
+}

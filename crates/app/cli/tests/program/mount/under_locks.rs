@@ -404,7 +404,7 @@ fn a_wal_database_confirms_no_row_whose_last_frame_is_refused_after_the_kernel_h
 }
 
 #[test]
-fn a_converted_lock_may_overwrite_what_has_been_read_again() {
+fn a_converted_lock_may_cut_off_appends_that_it_has_read() {
     let program = r#"
         for reads in False, True:
             fcntl.flock(spool := open("here/f", "a+b", 0), fcntl.LOCK_SH)
@@ -416,22 +416,24 @@ fn a_converted_lock_may_overwrite_what_has_been_read_again() {
         fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
         sh("printf 5 | pactfs write --offset 3 /f")
         fcntl.lockf(file, fcntl.LOCK_EX, 1)
-        print(os.pread(file, 1, 3), attempt(os.pwrite, file, b"6", 3))"#;
+        # The kernel reads more than this.
+        print(os.pread(file, 1, 0), attempt(os.pwrite, file, b"1", 3))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "False ESTALE\nb'022' 0\nb'5' 1\n");
+    assert_eq!(said, "False ESTALE\nb'022' 0\nb'.' ESTALE\n");
 }
 
 #[test]
 fn an_unlock_fails_if_a_file_that_was_written_under_it_has_been_replaced() {
     let program = r#"
-        for flags in os.O_APPEND, 0:
+        sh("mkdir here/d; touch here/d/f")
+        for flags, path, first in (os.O_APPEND, "f", ""), (0, "f", ""), (os.O_APPEND, "d/f", "mv d e; cd e;"):
             fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
-            ledger = os.open("here/f", os.O_WRONLY | flags)
-            sh("printf 5 > there/new; mv there/new there/f")
+            ledger = os.open(f"here/{path}", os.O_WRONLY | flags)
+            sh(f"cd there; {first} printf 5 > new; mv new f")
             print(attempt(lambda: (os.write(ledger, b"1"), fcntl.flock(lock, fcntl.LOCK_UN))))
             attempt(os.close, ledger), lock.close()"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "ESTALE\nESTALE\n");
+    assert_eq!(said, "ESTALE\n".repeat(3));
 }
 
 /// On a slow machine the remark may commit first, and the other's append is then read.
