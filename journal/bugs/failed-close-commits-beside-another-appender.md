@@ -8,7 +8,7 @@
 
 **Cost.** The node is then no version of the file. Its readers may get `ESTALE`, as when an append lands elsewhere, and so does a later write in place.
 
-**Why the rest is open.** Another program may have uncommitted writes too, with either's in place. Those were made on top of the failed ones, and may rest on what it has read of them. Or it has a mapping, whose pages hold them: when they were given up there too, an independent test lost that mapping's later stores. To give all up would lose writes that are promised to outlast an outage.
+**Why the rest is open.** Another program may have uncommitted writes too, with either's in place. Those were made on top of the failed ones, and may rest on what it has read of them. Or it has a mapping, whose pages hold them: when they were given up there too, an independent test lost that mapping's later stores. Nor are stores given up beside a descriptor that could have made them. To give all up would lose writes that are promised to outlast an outage.
 
 **Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not` and `writes_whose_close_has_failed_are_given_up_beside_any_idle_writer`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only the rename was refused, which that library takes as its cue to copy. A first fix barred the refused process from reading every version, which [barred a file that had been mended](mended-file-stays-unreadable.md). A second barred only the version that lacked the writes, so another client's append lifted it.
 
-**Fix.** That version stays barred. The one that the file had at the refusal, with whatever is appended to it, is barred for one `open`, which is the copy's. `sync FILE` goes on failing after appends (`losses.rs`).
+**Fix.** That version stays barred. The one that the file had at the refusal, with whatever is appended to it, is barred for one `open`, which is the copy's. To have `sync FILE` go on failing after appends too was tried and undone, since a log then never synced again.
 
 **Cost.** If another client had mended the file before the rename, the move fails once, as a plain rename does.
 

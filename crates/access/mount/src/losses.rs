@@ -109,16 +109,8 @@ impl Losses {
 
     /// For one who asks whether what others have written is saved, as `sync FILE` does. They are still to be told.
     pub fn check_none_untold(&self, node: &Node) -> Result<()> {
-        let (version, stat) = {
-            let state = node.state.lock();
-            (state.version, state.stat.clone())
-        };
-        let is_lacking = |it: &&Loss| {
-            it.is_untold() && {
-                let lost = it.node.state.lock();
-                lost.version == version || (lost.settled_size > 0 && stat.continues(&lost.stat))
-            }
-        };
+        let version = node.state.lock().version;
+        let is_lacking = |it: &&Loss| it.is_untold() && it.node.state.lock().version == version;
         self.files.lock().get(&node.inode).into_iter().flatten().find(is_lacking).map_or(Ok(()), |it| Err(it.fault))
     }
 

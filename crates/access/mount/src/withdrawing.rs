@@ -41,8 +41,11 @@ impl Tree {
     /// For a file that is being released after a failed `close`, beside other writers.
     pub async fn withdraw_closed(&self, file: &OpenFile) {
         // A mapping has the bytes in its pages, and could not be told that its stores are refused.
-        let mut storers = file.node.state.lock().files.clone();
-        storers.retain(|it| it.may_store() && !it.appends);
+        let storers = {
+            let state = file.node.state.lock();
+            let would_diverge = state.setback.is_some() && !state.is_only_appended_to();
+            Vec::from_iter(state.files.iter().filter(|it| would_diverge && it.may_store()).cloned())
+        };
         if !storers.is_empty() && self.is_mapped(&file.node, &storers).await {
             return;
         }

@@ -257,3 +257,15 @@ fn anothers_failed_close_costs_a_mapping_nothing() {
     let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
     assert_eq!(said, "EIO\nNone 1\n");
 }
+
+#[test]
+fn a_log_that_has_lost_an_append_can_be_synced_after_the_next() {
+    let program = r#"
+        sh("pactfs quota set --user admin --bytes 1MiB")
+        os.write(file := os.open("here/f", os.O_WRONLY | os.O_APPEND), bytes(2 << 20))
+        print(attempt(os.close, file))
+        sh("printf 1 >> here/f")
+        print(attempt(os.fsync, open("here/f")))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "EDQUOT\nNone\n");
+}
