@@ -222,11 +222,11 @@ fn an_import_whose_every_batch_is_refused_exits_1() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_draft_that_another_snapshot_has_left_gives_none_of_its_extended_attributes() {
-    let cluster = Cluster::new();
-    let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
-    cluster.add_user("ada", "lab");
-    cluster.sh("mkdir -p tree/below; : > tree/below/many; : > tree/empty; pactfs import tree /data; pactfs snapshot create monday");
     for command in ["cp --at monday -r /data", "import tree"] {
+        let cluster = Cluster::new();
+        let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+        cluster.add_user("ada", "lab");
+        cluster.sh("mkdir -p tree/below; : > tree/below/many; : > tree/empty; pactfs import tree /data; pactfs snapshot create monday");
         let draft = cluster.sh("pactfs quota set --user ada --files 4 >&2
             if pactfs --cluster ada.toml cp --at monday -r /data /copy; then exit 1; fi
             pactfs quota set --user ada --files 100 >&2; dirname /$(pactfs ls -R / | grep 'draft.*/empty')");
@@ -238,7 +238,6 @@ async fn a_draft_that_another_snapshot_has_left_gives_none_of_its_extended_attri
         for path in names_in("/copy") {
             assert!(client.xattrs(&path).await.unwrap().is_empty(), "{command}: {path}");
         }
-        cluster.sh("pactfs rm -r /copy");
     }
 }
 
