@@ -20,8 +20,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
 | [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
-| [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader failed when another user left a group |
 | [afresh-waits-for-ever-on-an-unreadable-manifest](afresh-waits-for-ever-on-an-unreadable-manifest.md) | `create --afresh` waited for ever on an unreadable manifest |
+| [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader failed when another user left a group |
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
@@ -591,6 +591,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
 | [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
+| [refused-restore-says-that-nothing-changed](refused-restore-says-that-nothing-changed.md) | A refused restore said that nothing was changed |
 | [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |
 | [relative-link-published-for-bytes](relative-link-published-for-bytes.md) | A relative link was published in place of bytes that were then thrown away |

@@ -45,6 +45,35 @@ pub async fn restore(
     to: &FsPath,
     tell: impl Fn(&str),
 ) -> Result<Restored> {
+    let mut traces = Traces::default();
+    restore_noting(client, target, named, (from, to), tell, &mut traces).await.map_err(|error| {
+        let is_unknown = error.downcast_ref().is_some_and(|it: &Error| it.kind == ErrorKind::Unknown);
+        // A refusal speaks of its own transaction alone.
+        let why = format!("{error:#}").replace(" Nothing was changed.", "");
+        let why = match &traces.draft {
+            Some(draft) => format!("the restore stopped, and its draft stays in {draft} for the next run: {why}"),
+            None if traces.has_made_parents => why,
+            None => return error,
+        };
+        if is_unknown || traces.has_made_parents { Error::unknown(why).into() } else { anyhow::anyhow!(why) }
+    })
+}
+
+/// What a restore that fails has left.
+#[derive(Default)]
+struct Traces {
+    has_made_parents: bool,
+    draft: Option<FsPath>,
+}
+
+async fn restore_noting(
+    client: &Client,
+    target: &Target,
+    named: Option<PointId>,
+    (from, to): (&FsPath, &FsPath),
+    tell: impl Fn(&str),
+    traces: &mut Traces,
+) -> Result<Restored> {
     ensure!(client.whoami().await?.superuser, "only an administrator may restore a backup");
     let (from, to) = (&from.clone().without_final_slash(), &to.clone().without_final_slash());
     ensure!(
@@ -90,10 +119,11 @@ pub async fn restore(
     }
 
     if from == to {
-        make_parents(client, target, point, to).await?;
+        traces.has_made_parents = make_parents(client, target, point, to).await?;
     }
     let note = Note { plan: plan(point.id), stage: 0, done: 0, newest: named.is_none().then_some(point.id) };
     let mut draft = Draft::claim(client, to, note).await?;
+    traces.draft = Some(draft.folder.clone());
     let is_wanted = move |(key, _): &Row| ready(old_draft.as_ref().is_none_or(|keys| !keys.contains(key)));
     let rows = names.scan(target, tree_at(&top)).await?.try_filter(is_wanted).boxed();
     let mut planner = Planner::new(rows, &top, draft.top.clone())?;
@@ -147,7 +177,8 @@ async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<Sav
 
 /// Makes the missing folders above `path` as they were, since their owners and modes may be all that keeps it private.
 /// An empty root counts as missing if it is too open. It fails if any other that stands in for one is.
-async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<()> {
+/// Returns whether it changed anything.
+async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<bool> {
     let (mut missing, mut of_root) = (Vec::new(), Vec::new());
     for folder in std::iter::successors(path.parent(), FsPath::parent) {
         let SavedName { stat, xattrs } = saved_name(target, point, &folder).await?;
@@ -175,7 +206,7 @@ async fn make_parents(client: &Client, target: &Target, point: &Point, path: &Fs
                 sets.extend_from_slice(its_sets);
             }
         }
-        run_in_parts(&txn, &sets).await
+        run_in_parts(&txn, &sets).await.map(|()| !sets.is_empty())
     };
     Ok(client.transact(make).await?)
 }

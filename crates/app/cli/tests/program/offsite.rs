@@ -273,3 +273,15 @@ fn a_round_that_is_too_large_for_one_transaction_is_restored_in_several() {
     assert_eq!([&cluster.json("stat /again/z/24999")["links"]], [25_001]);
     assert_eq!(cluster.sh("pactfs ls /again/z | wc -l"), "25001\n");
 }
+
+#[test]
+fn a_restore_that_stops_names_its_draft_and_exits_3_if_it_has_made_folders() {
+    let cluster = Cluster::new();
+    cluster.sh("seq 99 | pactfs put - /home/ada/f; pactfs chown ada /home/ada/f; pactfs backup create vault
+        pactfs rm -r /home; pactfs quota set --user ada --bytes 10");
+    for code in [3, 1] {
+        let refused = cluster.try_sh("pactfs backup restore vault /home/ada");
+        assert!(!refused.stderr.contains("Nothing was changed"), "{}", refused.stderr);
+        refused.failed(code, "its draft stays in /home/.pactfs-restore-");
+    }
+}
