@@ -8,6 +8,6 @@
 
 **Tried.** Committing whatever two datanodes remembered. That let two stolen datanodes' keys revoke any user, and was undone.
 
-**Test.** `a_datanode_that_returns_after_a_rollback_was_accepted_has_its_revocations_repeated`.
+**Test.** `a_revocation_in_a_restore_that_is_given_up_is_listed_and_a_new_key_works`.
 
 **Found by.** An independent test of the fixes to backups and snapshots.

@@ -6,6 +6,7 @@
 
 **Fix.** From format 7 namenodes sign each revocation with their master key, which no other node has. Datanodes store the signatures, and hand them back. One is proof, at any time: the namenodes turn that user away while a rollback is pending, and otherwise commit the revocation again.
 A list without signatures counts for nothing. Until the upgrade is finalized the old rule holds, since datanodes cannot store them.
+At first a datanode kept its first signature, which `node rewrite --new-secrets` made worthless. An independent test of the fix found that. It now keeps the last, and each namenode signs what it sends.
 
 **Cost.** About 40 bytes for each revoked name, in each poll of a datanode.
 

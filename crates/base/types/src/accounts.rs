@@ -108,8 +108,9 @@ impl Revocations {
                 *oldest_good = generation.max(*oldest_good);
             }
         }
+        // The later of two equal ones counts, since the namenodes' key may have been replaced.
         for (holder, proof) in other.proofs {
-            if self.proofs.get(&holder).is_none_or(|ours| ours.claim.oldest_good < proof.claim.oldest_good) {
+            if self.proofs.get(&holder).is_none_or(|ours| ours.claim.oldest_good <= proof.claim.oldest_good) {
                 self.proofs.insert(holder, proof);
             }
         }

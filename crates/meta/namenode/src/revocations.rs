@@ -60,11 +60,14 @@ impl StoredRevocations {
         }
     }
 
-    pub fn hear_datanode(&self, name: &str, mut remembered: Revocations) {
+    /// It is signed afresh, since a peer's proofs may be by a key that has been replaced.
+    pub async fn signed_other_than(&self, digest: Option<u64>) -> Revocations {
+        self.list.other_than(digest).await.signed(&self.key)
+    }
+
+    pub fn hear_datanode(&self, name: &str, remembered: Revocations) {
         let proved = self.less_recorded(remembered.proved(&self.key));
         self.proved.lock().merge(proved);
-        // A false one must not be passed on, to displace the true.
-        remembered.proofs.clear();
         self.claimed.lock().entry(name.to_owned()).or_insert_with(|| self.less_recorded(remembered.clone()));
         if ReadView::newest(&self.store).filesystem().is_none() || self.is_restoring() {
             self.remembered.lock().entry(name.to_owned()).or_default().merge(remembered);
@@ -138,7 +141,7 @@ impl StoredRevocations {
             self.store.finish_applying();
             let stored = registry::revocations(ReadView::newest(&self.store));
             self.recorded.lock().clone_from(&stored);
-            self.list.merge(stored.signed(&self.key));
+            self.list.merge(stored);
             *merged_up_to = last;
         }
         *self.suspended.write() = suspended;

@@ -87,13 +87,15 @@ async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
 
 #[test]
 fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
-    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 3, ..small() }))
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 4, ..small() }))
     else {
         return;
     };
-    cluster
-        .sh("for disk in cluster/dn{1,2,3}; do mkdir -p $disk; mount -t tmpfs -o size=160m,mode=700 small $disk; done");
+    cluster.sh(
+        "for disk in cluster/dn{1,2,3,4}; do mkdir -p $disk; mount -t tmpfs -o size=160m,mode=700 small $disk; done",
+    );
     cluster.up().unwrap();
+    cluster.kill("dn4").unwrap();
     cluster.add_user("bob", "lab");
     cluster.sh("pactfs quota set --user bob --bytes 16MiB; head -c 8M /dev/urandom > piece");
     let as_bob = |script: &str| cluster.try_sh(&format!("export PACTFS_CLUSTER=$PWD/bob.toml; {script}"));
@@ -105,7 +107,7 @@ fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
     cluster.sh("cat piece piece | pactfs put - /anothers");
     as_bob("for n in {0..8}; do pactfs snapshot delete kept-$n || true; done");
     eventually("he may go on", || write().code == Some(0));
-    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3}");
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3,4}");
 }
 
 #[tokio::test]

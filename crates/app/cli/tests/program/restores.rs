@@ -231,3 +231,20 @@ fn a_command_of_the_release_before_checks_and_prunes_backups_but_restores_none()
     assert_eq!(kept, "1\n");
     cluster.try_sh(&format!("{older} admin restore hourly/*")).failed(1, "this program knows only");
 }
+
+#[test]
+fn a_revocation_in_a_restore_that_is_given_up_is_listed_and_a_new_key_works() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.put("/reads", &random_bytes(1 << 20));
+    cluster.sh("pactfs admin backup monday");
+    lose_namenodes(&cluster, "old");
+    cluster.sh(&format!("{RESTORE} monday; pactfs user revoke ada"));
+    let saved = "for n in 1 2 3 4; do grep -q ada cluster/dn$n/revoked-keys || exit 1; done";
+    eventually("the datanodes have saved that", || cluster.try_sh(saved).code == Some(0));
+    ["nn1", "nn2", "nn3"].iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.sh("rm -r cluster/nn?; mv old/nn? cluster");
+    cluster.up().unwrap();
+    eventually("it is listed", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));
+    cluster.sh("pactfs user add ada --out ada.toml; pactfs --cluster ada.toml cat /reads > /dev/null");
+}

@@ -275,6 +275,26 @@ fn await_saved(cluster: &Cluster, revoked: &str) {
 }
 
 #[test]
+fn datanodes_can_prove_a_revocation_that_is_older_than_the_namenodes_secrets() {
+    let cluster = with_genome();
+    cluster.add_user("ada", "lab");
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
+    cluster.sh("pactfs user revoke ada");
+    await_saved(&cluster, "ada");
+    cluster.down().unwrap();
+    cluster.sh("cp cluster/dn1/revoked-keys first; pactfs node rewrite --dir cluster --new-secrets");
+    cluster.up().unwrap();
+    eventually("it is signed again", || cluster.try_sh("cmp first cluster/dn1/revoked-keys").code == Some(1));
+    cluster.sh("echo newer | pactfs put - /new");
+    cluster.down().unwrap();
+    cluster.sh(RESTORE);
+    up_and_accept(&cluster);
+    eventually("it is recorded", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));
+}
+
+#[test]
 fn a_datanode_that_returns_after_a_rollback_was_accepted_has_its_revocations_repeated() {
     let cluster = backed_up();
     cluster.add_user("ada", "lab");

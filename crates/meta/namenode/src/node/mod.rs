@@ -292,7 +292,7 @@ impl NamenodeState {
                 if call.peer.role == Role::Datanode {
                     self.revocations.hear_datanode(&call.peer.name, *remembered.unwrap_or_default());
                 }
-                let news = self.revocations.list.other_than(other_than).map(Response::Revocations);
+                let news = self.revocations.signed_other_than(other_than).map(Response::Revocations);
                 Ok(Box::pin(self.long_poll(REVOCATIONS_HOLD_TIME, list_version, news)).await.unwrap_or(Response::Done))
             }
             // Boxed, or every query would carry room for the largest of the others.

@@ -18,13 +18,8 @@ const PAUSE_PER_COUNT: u32 = 10;
 impl Coordinator {
     pub(super) async fn review_hoards_forever(self: Arc<Self>) {
         loop {
-            let (began, space) = (self.host.now(), self.block_manager.space());
-            let room_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
-            let much_bytes = room_bytes / 2 / u64::from(self.config.layout.copies);
-            let mut hoards = Default::default();
-            // One that is down may bring room back.
-            if space.pinned_bytes > much_bytes && self.block_manager.datanodes().iter().all(|it| it.live || it.draining)
-            {
+            let (began, mut hoards) = (self.host.now(), Default::default());
+            if let Some(much_bytes) = self.half_the_room_if_more_is_pinned() {
                 let (store, (mut pins, narrow)) = (self.store.clone(), self.pins.all());
                 narrow.iter().for_each(|pin| *pins.entry(pin.position()).or_default() += 1);
                 hoards = self.host.blocking(move || hoarded_bytes(&store, pins)).await;
@@ -33,6 +28,17 @@ impl Coordinator {
             *self.hoards.write() = hoards;
             self.host.sleep(HOARDS_LOOK_GAP.max((self.host.now() - began) * PAUSE_PER_COUNT)).await;
         }
+    }
+
+    /// In bytes of files. A datanode that is down may bring room back, and is taken to have as much as the others.
+    fn half_the_room_if_more_is_pinned(&self) -> Option<u64> {
+        let (space, copies) = (self.block_manager.space(), u64::from(self.config.layout.copies));
+        let is_passed = |bytes: &u64| space.pinned_bytes > *bytes;
+        let of_live =
+            Some(space.free_bytes.saturating_add(space.awaiting_reclaim_bytes) / 2 / copies).filter(is_passed)?;
+        let datanodes = self.block_manager.datanodes();
+        let (live, all) = (datanodes.iter().filter(|it| it.live).count() as u64, datanodes.len() as u64);
+        Some(of_live.checked_div(live)?.saturating_mul(all)).filter(is_passed)
     }
 
     pub(super) async fn review_overdrafts_forever(self: Arc<Self>) {
