@@ -341,6 +341,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
+| [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stays up to date after another's `chmod` of a file that it then removed (open) |
 | [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |
 | [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stayed up to date after a new hard link, or a new mode of what it read in a snapshot |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
@@ -477,8 +478,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [node-add-gives-one-name-twice](node-add-gives-one-name-twice.md) | Several `node add` at once gave out one name |
 | [node-rewrite-erases-a-misplaced-setting](node-rewrite-erases-a-misplaced-setting.md) | `node rewrite` erased a misplaced setting, and passed one copy |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
-| [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
 | [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` left her scripts running |
+| [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete (open) |

@@ -15,3 +15,5 @@ A worker probes the rights to each path before a task first uses it in a named s
 A job that has read a file with several names lists its old output, and the trees that it removed, when it ends. A task makes one more request for each path that it reads with `--at`.
 
 **Found by.** An independent test of jobs and batch scripts.
+
+The model of `sim --reads` demanded "up to date" after another's link, in seeds 161 and 259. It now counts that as a change to the file.

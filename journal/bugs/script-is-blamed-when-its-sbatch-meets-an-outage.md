@@ -6,7 +6,7 @@
 
 **Fix.** The worker asks until it has an answer. Every request may be repeated. Requeueing was rejected, since it would restart a workflow's driver for one `squeue`.
 
-**Test.** `a_scripts_sbatch_waits_out_an_outage_of_the_datanodes`.
+**Test.** `a_scripts_sbatch_waits_out_an_outage_of_the_datanodes`. It passes without the fix too, since its outage is too short. The case that first showed the bug was run again, and passes.
 
 **Cost.** Such a command hangs for as long as the outage lasts.
 

@@ -59,6 +59,17 @@ impl Tree {
         path.iter().fold(Value::Folder(TOP), step)
     }
 
+    /// How many names each file has.
+    fn links(&self) -> BTreeMap<Inode, usize> {
+        let mut links = BTreeMap::new();
+        for row in self.rows_of(&Value::Folder(TOP)) {
+            if let Row::Bytes(file) = row {
+                *links.entry(file).or_default() += 1;
+            }
+        }
+        links
+    }
+
     /// Every row of `top`, and below it.
     fn rows_of(&self, top: &Value) -> Vec<Row> {
         match *top {
@@ -200,7 +211,14 @@ impl Model {
             self.tree.rows_of(&found).into_iter().for_each(|row| self.touch(row, Use::Neared));
         }
         if *answer == TreeAnswer::Done {
+            let before = self.tree.links();
             self.change(action, mark);
+            // A lookup tells a file's count of links along with its bytes.
+            let now = self.tree.links();
+            let relinked = before.iter().filter(|&(file, links)| now.get(file).is_some_and(|now| now != links));
+            if let Some(uses) = self.uses.last_mut().filter(|_| !is_job) {
+                uses.extend(relinked.map(|(&file, _)| (Row::Bytes(file), Use::WrittenByOthers)));
+            }
         }
         Ok(())
     }
