@@ -1,5 +1,6 @@
 //! What the [operations](crate::op) of a transaction answer.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::coding::Coding;
-use crate::op::{Kind, Xattrs};
+use crate::kind::Kind;
 use crate::open_files::FileVersion;
 use crate::quota::{FolderQuotaReport, TreeTotals};
 use crate::schedules::Schedules;
@@ -15,6 +16,9 @@ use crate::snapshots::ChangedInodes;
 use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TxnId};
+
+/// An inode's extended attributes, by name.
+pub type Xattrs = BTreeMap<String, Bytes>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {

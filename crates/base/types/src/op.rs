@@ -4,14 +4,13 @@
 //! The same operations on the same snapshot always have the same effect, which is what lets a client resume a
 //! transaction at a new coordinator.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::answer::{
-    Answer, Entry, Extent, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Revalidation, Stat,
+    Answer, Entry, Extent, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Revalidation, Stat, Xattrs,
 };
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
@@ -529,9 +528,6 @@ impl AttributeChange {
         Self { mtime_ns: Some(time_ns), ctime_ns: Some(time_ns), ..Self::default() }
     }
 }
-
-/// An inode's extended attributes, by name.
-pub type Xattrs = BTreeMap<String, Bytes>;
 
 /// One that would go past [`XATTR_BYTES_MAX`] fails as invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
