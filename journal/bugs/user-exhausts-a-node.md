@@ -1,7 +1,7 @@
 # One user can exhaust a small node's memory (open)
 
 **Showed.** One user can make a node use [2.5 GiB for each port](one-user-fills-a-nodes-memory.md). That was not tried again.
-Filling [the datanodes through snapshots](snapshots-fill-the-disks-past-a-quota.md), and stopping others by [filling the namenodes](one-user-fills-the-namenodes-for-all.md), are fixed.
+Filling [the datanodes through snapshots](snapshots-fill-the-disks-past-a-quota.md), and stopping others by [filling the namenodes](one-user-fills-the-namenodes-for-all.md), are fixed. Two users together can still do the first, if one takes snapshots of what the other overwrites.
 
 **Cause.** Memory is bounded for each user and port, whatever the machine has.
 

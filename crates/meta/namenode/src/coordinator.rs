@@ -44,7 +44,7 @@ pub(crate) struct Coordinator {
     pub reserve: Arc<DiskReserve>,
     pub revocations: Arc<StoredRevocations>,
     pub overdrafts: parking_lot::RwLock<Overdrafts>,
-    /// By user, what pins keep of their removed files, if that is much beside the room that is left.
+    /// By user, what their own pins keep of their removed files, if that is much beside the room that is left.
     pub hoards: parking_lot::RwLock<BTreeMap<String, u64>>,
     pub auditor: Auditor,
     pub sessions: Sessions,

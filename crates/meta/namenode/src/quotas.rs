@@ -8,7 +8,7 @@
 //! datanodes' reports stop the rest: each second they are summed by user, and a user's largest transactions get no more
 //! tickets until the others fit. One that then does not end by itself is aborted.
 //!
-//! A quota does not count what snapshots and open transactions keep of a user's removed files. That is bounded once it matters: a
+//! A quota does not count what a user's snapshots and open transactions keep of their removed files. That is bounded once it matters: a
 //! user gets no tickets while it is more than their quota, and more than half of the room that the datanodes have left.
 
 use std::collections::BTreeMap;

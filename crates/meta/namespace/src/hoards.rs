@@ -1,4 +1,4 @@
-//! Whose removed and overwritten bytes are kept by pins that nothing will shed.
+//! How much of what they have removed or overwritten each user keeps, by pins that they could give up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,24 +12,27 @@ use crate::rows::view::ReadView;
 
 const PAGE: usize = 4096;
 
-/// By the owner of their files, the bytes of the blocks that no file has now, and that any of `pins` shows which is not a
-/// scheduled snapshot. It reads every superseded version.
-pub fn hoarded_bytes(store: &Store, mut pins: BTreeMap<Position, usize>) -> BTreeMap<String, u64> {
+/// By user, the bytes of the blocks that no file has now, and that their own pins show in their own files. Those pins are their
+/// snapshots, their jobs', and the `transactions` given. It reads every superseded version.
+pub fn hoarded_bytes(store: &Store, transactions: Vec<(String, Position)>) -> BTreeMap<String, u64> {
     let (view, end) = (ReadView::newest(store), store.applied());
-    for scheduled in view.scheduled_snapshots() {
-        pins.entry(scheduled.position).and_modify(|count| *count = count.saturating_sub(1));
+    let named = view.named_pins().filter(|pin| pin.schedule.is_none());
+    let mut by_user = BTreeMap::<String, BTreeSet<Position>>::new();
+    for (user, position) in named.map(|pin| (pin.only_for.unwrap_or(pin.owner), pin.position)).chain(transactions) {
+        by_user.entry(user).or_default().insert(position);
     }
-    pins.retain(|_, count| *count > 0);
+    let pins = BTreeSet::from_iter(by_user.values().flatten().copied());
     let (mut hoards, mut counted) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
     let mut versions = store.superseded(None, end, PAGE);
     while let Some(last) = versions.last().filter(|_| !pins.is_empty()) {
         for version in &versions {
-            let Some((&pin, _)) = pins.range(version.from..version.until).next() else { continue };
+            let life = version.from..version.until;
+            let Some(&pin) = pins.range(life.clone()).next_back() else { continue };
             let Some(id) = ReadView::block_of(version) else { continue };
             let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
             let file = Inode::key(Key::from_bytes(&version.key).parts().take());
             let Some(Inode { owner, .. }) = Snapshot::new(store.clone(), pin).view().get(&file) else { continue };
-            if counted.insert(id) {
+            if by_user.get(&owner).is_some_and(|own| own.range(life).next().is_some()) && counted.insert(id) {
                 *hoards.entry(owner).or_default() += u64::from(block.bytes);
             }
         }

@@ -107,6 +107,13 @@ fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
     cluster.sh("cat piece piece | pactfs put - /anothers");
     as_bob("for n in {0..8}; do pactfs snapshot delete kept-$n || true; done");
     eventually("he may go on", || write().code == Some(0));
+
+    // He could not delete another's.
+    for nth in 0..9 {
+        eventually("he may write", || as_bob("pactfs put piece /file").code == Some(0));
+        cluster.sh(&format!("pactfs snapshot create anothers-{nth}"));
+    }
+    assert_eq!(as_bob("for n in {1..10}; do echo more | pactfs put - /small || exit 1; sleep 0.2; done").code, Some(0));
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3,4}");
 }
 

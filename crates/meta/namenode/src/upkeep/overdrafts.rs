@@ -7,6 +7,7 @@ use futures::future::join_all;
 use pactfs_namespace::{ReadView, hoarded_bytes};
 
 use crate::coordinator::Coordinator;
+use crate::sessions::OpenTxn;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// By then a client that is still writing has asked for tickets, and been told why it gets none.
@@ -20,9 +21,10 @@ impl Coordinator {
         loop {
             let (began, mut hoards) = (self.host.now(), Default::default());
             if let Some(much_bytes) = self.half_the_room_if_more_is_pinned() {
-                let (store, (mut pins, narrow)) = (self.store.clone(), self.pins.all());
-                narrow.iter().for_each(|pin| *pins.entry(pin.position()).or_default() += 1);
-                hoards = self.host.blocking(move || hoarded_bytes(&store, pins)).await;
+                let pin_of = |open: Arc<OpenTxn>| (open.session.user.name.clone(), open.grant().claim.snapshot);
+                let (store, open) =
+                    (self.store.clone(), self.sessions.transactions().into_iter().map(pin_of).collect());
+                hoards = self.host.blocking(move || hoarded_bytes(&store, open)).await;
                 hoards.retain(|_, bytes| *bytes > much_bytes);
             }
             *self.hoards.write() = hoards;
