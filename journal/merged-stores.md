@@ -1,4 +1,4 @@
-# Stores that nobody can be told of are merged
+# Stores to an outdated version are not merged
 
 ## The problem
 
@@ -18,19 +18,16 @@ Only the last two were built.
 | Merge, let the later store win, and delete every guess | The simplest. But a counter that is raised in an outdated page would undo a confirmed write, where it now gets `SIGBUS`. |
 | Merge, refuse a conflict, and delete every guess | That counter's store would be lost in silence, where it now gets `SIGBUS`. |
 | Merge by comparing bytes, and keep `SIGBUS` only for pages that another has changed | Built in 568c6bf7, and undone. An independent test had an old store land in a file that had since been rewritten, since equal bytes passed for unwritten. A refused `write` committed with its page. And [stores that had got `SIGBUS` were lost](bugs/read-then-map-gets-sigbus.md). |
-| Merge by comparing extents, and keep `SIGBUS` as it is | Chosen. It only saves stores that were lost before, and where it cannot they are refused as before. It deletes no guess. |
+| Merge by comparing extents, and keep `SIGBUS` as it is | Built in 947b3609, and undone. It saved the stores of all three bugs' scripts, and passed the scripts that had broken the first form. But any merge weakens M15, which says that such a write is refused. `close` failed for stores that had committed, since a store of a byte's old value cannot be seen. Holes, compaction and a busy appender still lost stores. And it needed more special cases than the first. |
 
-## The rule
+## The outcome
 
-Pages that come back are laid over the newest version only where nobody has written since: where both versions have the same extents, or the file has only been appended to. The commit names that version (`merging.rs`).
+No rule was found that ends these losses together, and the mount refuses such stores as before. No guess was deleted.
 
-- If a byte has been stored to anywhere else, nothing is merged. A hole counts as written, since it may have been cut off and made again. So does the whole of a page that another mount has stored to, and whatever has been compacted.
-- Nothing is merged for a program that takes locks on the file, nor if an `fsync` or an unlock waits for it, nor once the pages may hold the bytes of a refused `write`. Somebody hears of those refusals.
-- A store of a byte's old value cannot be seen. So if both have written one page, the rest of it is merged, and it is also reported as lost, to `close`, `msync` and the next rename.
-- A merge that others overtake nine times is refused.
+## What cannot be fixed, and what is left to try
 
-What is left is [a store that cannot be merged](bugs/store-to-a-changed-byte-is-lost.md), whose record has the proof.
+Take two programs that open a file, let another client overwrite a byte, read it, map it, close it and exit. One also stores to that byte.
+The other's write must succeed (M16), and so must the read (M8), which leaves its page in the cache. The mount first tells the two apart by the write-back at exit, when the exit status is fixed. To save the store breaks M15, and nobody can be told of its refusal.
 
-## What it costs
-
-A merge locates the stored pages in both versions, and keeps them in `$TMPDIR` while the file stays open. A mapping that holds the lease pays nothing. This was not timed.
+That proves it only for a program that exits with its mapping. An independent test showed that `munmap` waits for the mount's answer to its write-back, and that a `SIGBUS` sent meanwhile ends the program.
+So the mount could check the version before it answers, and signal a process that is in `munmap`. It would have to find that process in `/proc`, since the request does not name it. Refused pages could also be kept in a copy beside the file. Neither was built.

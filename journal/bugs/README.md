@@ -373,7 +373,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that was made writable afterwards lost its stores in silence |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -437,7 +437,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
 | [mapped-stores-are-lost-in-silence-beside-another-mount](mapped-stores-are-lost-in-silence-beside-another-mount.md) | Half of a file that two mounts had mapped was lost in silence |
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
-| [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read lost its stores in silence |
+| [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read loses its stores in silence (open) |
 | [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
 | [mapping-made-writable-later-loses-its-stores](mapping-made-writable-later-loses-its-stores.md) | A mapping that `mprotect` made writable lost its stores |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
@@ -837,9 +837,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [stopped-mount-waits-for-each-file](stopped-mount-waits-for-each-file.md) | A mount that was stopped in an outage took a timeout for each file with writes |
 | [stopping-mount-commits-part-of-an-append](stopping-mount-commits-part-of-an-append.md) | A mount that was stopping committed part of an append |
 | [stopping-mount-confirms-unlocks-and-loses-their-stores](stopping-mount-confirms-unlocks-and-loses-their-stores.md) | A mount that was stopping confirmed unlocks and lost their stores |
-| [store-beside-a-lock-is-lost-in-silence](store-beside-a-lock-is-lost-in-silence.md) | A store with no lock was lost in silence beside a program that locks |
+| [store-beside-a-lock-is-lost-in-silence](store-beside-a-lock-is-lost-in-silence.md) | A store with no lock is lost in silence beside a program that locks (open) |
 | [store-of-an-outdated-byte-is-lost](store-of-an-outdated-byte-is-lost.md) | A store of the value that a stale page already holds was lost |
-| [store-to-a-changed-byte-is-lost](store-to-a-changed-byte-is-lost.md) | A store to a byte that another client has changed is lost in silence (open) |
 | [store-undoes-commands-truncation](store-undoes-commands-truncation.md) | Under `run --mount`, a mapping's stores can undo a command's truncation |
 | [stores-undo-later-utime](stores-undo-later-utime.md) | A store through a mapping can replace a time that was set after it |
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |

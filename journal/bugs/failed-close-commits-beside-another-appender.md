@@ -10,6 +10,8 @@
 
 **Why the rest is open.** Another program may have uncommitted writes too, with either's in place. Those were made on top of the failed ones, and may rest on what it has read of them. Or it has a mapping, whose pages hold them: when they were given up there too, an independent test lost that mapping's later stores. Nor are stores given up beside a descriptor that could have made them. To give all up would lose writes that are promised to outlast an outage.
 
+That does not hold for the script's own case, whose other writer cannot read and writes other bytes. To record each patch's editor would part such writes. It was not built.
+
 **Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not` and `writes_whose_close_has_failed_are_given_up_beside_any_idle_writer`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
 
 **Found by.** An independent test of the clients.

@@ -1,11 +1,23 @@
-# A late mapping of pages that were read lost its stores in silence
+# A late mapping of pages that were read loses its stores in silence (open)
 
 **Showed.** A program opened a file, and another mount wrote it. The first then read it, mapped it and stored, and exited 0.
 
-**Cause.** Its `read` had put the page back in the cache, so the mapping asked for nothing that could be refused. Dropping such pages at an `fstat` mended only the programs that make one.
+**Cause.** Its `read` had put the page back in the cache, so the mapping asked for nothing that could be refused.
 
-**Fix.** Stores that nobody waits for are [merged](../merged-stores.md) with the newest version. [Stores to the very bytes that another has changed](store-to-a-changed-byte-is-lost.md) are still refused.
+**Fixed in part.** Pages that were read without the lease are dropped when their process asks for the file's stat. Python does that before every `mmap`, and so does any program that maps a whole file. The first touch then gets `SIGBUS`.
 
-**Test.** `mount::late_mappings::stores_that_nobody_waits_for_are_merged_with_anothers_writes`.
+**Cost.** Such a descriptor fetches its pages again after each `fstat`.
+
+**Why the rest is open.** If the size is known already, no request comes between the read and the store. The read must succeed, since an open file keeps its version, and the lease must have gone, since an idle holder gives way. These ways were weighed, and none was built:
+
+| option | why not |
+|---|---|
+| Drop the page as the read is answered | The drop races with the program, which is awake first. |
+| Send `SIGBUS` when the page is written back | It is too late for a program that exits with its mapping, and kills one that checks `msync`. |
+| Direct I/O for every descriptor that can be mapped for writing | The kernel then drops all pages at each `mmap`, which would close this. It needs Linux 6.6, and every such read would pin its buffer, which brings back [a wider loss](read-into-a-mapping-is-lost.md). |
+
+**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms.
+
+**Test.** `mount::late_mappings::one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read`, and `bugs/open/mapping-after-a-read-loses-its-stores` for the rest.
 
 **Found by.** An independent test of [the fixes to the mount](../mount-rules.md).

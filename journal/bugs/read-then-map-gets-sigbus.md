@@ -7,8 +7,7 @@
 **Tried and undone.** In 568c6bf7 the touch failed only at a page whose bytes had changed. The mapping kept the lease, and its stores were [merged](../merged-stores.md). The look then succeeded.
 But an independent test lost stores in silence in four ways, each of which had got `SIGBUS` before: beside another's lock, under `flock(1)`, beside another's `fsync`, and beside a writer of the same mount, whom no lease holds back.
 
-**Why it is open.** Once the look has succeeded, a store to that page sends no request before its program has exited. It is saved only if nobody writes those bytes meanwhile, or else [is lost in silence](store-to-a-changed-byte-is-lost.md).
-If they have been overwritten already, that is certain, and no fix is possible. After a mere append it would take shutting out the mount's own writers too, which was not built. A silent loss is worse than a crash.
+**Why it is open.** Once the look has succeeded, a store to that page sends no request until it is written back, and [is then lost in silence](mapping-after-a-read-loses-its-stores.md). That is worse than a crash. A program that unmaps before it exits [could be signalled then instead](../merged-stores.md#what-cannot-be-fixed-and-what-is-left-to-try), which was not built.
 
 **Test.** `bugs/open/read-then-map-gets-sigbus`.
 

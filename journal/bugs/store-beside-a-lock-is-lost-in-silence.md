@@ -1,11 +1,15 @@
-# A store with no lock was lost in silence beside a program that locks
+# A store with no lock is lost in silence beside a program that locks (open)
 
 **Showed.** One program stored to a mapping without a lock, after another mount had written the file under one. Only `close` reported the loss, and Python ignores that.
 
-**Cause.** An `open` that meets a lock takes no lease, and nor does one with `O_APPEND`. To have its mapping wait for one [killed or held up programs that lock rightly](look-at-a-mapping-gets-sigbus.md).
+**Cause.** An `open` that meets a lock takes no lease, and nor does one with `O_APPEND`. A mapping also gives the lease up once its descriptor has asked for a lock.
 
-**Fix.** Stores that nobody waits for are [merged](../merged-stores.md) with the newest version. [Stores to the very bytes that another has changed](store-to-a-changed-byte-is-lost.md) are still refused.
+**Why it is open.** The mount cannot know whether a mapping's program will lock before it stores. To keep the lease, or to fail its page faults, would stop programs that rightly take turns. See [the options](../mount-rules.md#mappings-and-the-lease).
 
-**Test.** `mount::late_mappings::stores_that_nobody_waits_for_are_merged_with_anothers_writes`.
+**Tried and undone.** An `open` that met a lock counted as giving way, so its mapping's first touch waited for the lease. It then took the newest version if it was the only opener, had read nothing and found the same size. That [killed or held up programs that lock rightly](look-at-a-mapping-gets-sigbus.md).
+
+**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms.
+
+**Test.** `bugs/open/store-beside-a-lock-is-lost-in-silence`.
 
 **Found by.** Reading, while its neighbour was fixed.

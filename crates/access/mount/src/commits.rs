@@ -1,8 +1,8 @@
 //! Committing layers, one at a time and in order.
 //!
 //! Each commit names the version that it replaces, and is refused if the file has another. Safety rests on that, and on no
-//! lease or clock. Appends are then sent again for the true end, and their node is no version of the file any more. Stores
-//! that nobody waits for are [merged](crate::merging). Other writes are lost, and every call that writes to their node fails from then on.
+//! lease or clock. Appends are then sent again for the true end, and their node is no version of the file any more. Other
+//! writes are lost, and every call that writes to their node fails from then on.
 //!
 //! A layer is kept until its outcome is known. After an outage it is sent again, if its first try is found to have aborted.
 
@@ -80,7 +80,7 @@ impl Tree {
         let (is_older, has_stores, are_stores_next, version) = {
             let state = node.state.lock();
             let is_older = state.is_retired && !state.is_secured && !state.is_private;
-            let are_stores_next = state.sealed.front().is_some_and(|layer| !state.floats(layer));
+            let are_stores_next = state.sealed.front().is_some_and(|layer| !layer.only_appends);
             (is_older, state.has_writes_in_place(), are_stores_next, Some(state.version).filter(|_| !state.is_diverged))
         };
         let stays_secured = |other: &Arc<Node>| {
@@ -139,19 +139,17 @@ impl Tree {
         }
         let mut resends = 0;
         loop {
-            let rebased = match self.rebase(node, layer).await {
-                Ok(rebased) => rebased,
-                Err(FuseError::IO) => return Err(self.set_back(node, FuseError::IO)),
-                Err(fault) => return Err(self.lose_to(node, fault)),
-            };
+            let is_diverged = node.state.lock().is_diverged;
+            if is_diverged && !layer.only_appends {
+                return Err(self.lose_to(node, FuseError::STALE));
+            }
+            let version = self.version_to_append_to(node, layer).await?;
             if node.state.lock().is_about_to_break_off() {
                 return Ok(());
             }
-            let version = rebased.as_ref().map(|(_, version)| *version);
             let expect =
                 |path: &FsPath| version.map(|_| Op::ExpectOpen { path: path.clone(), inode: node.inode, version });
-            let (txn, sent) = self.send(node, rebased.as_ref().map_or(layer, |(layer, _)| layer), expect).await;
-            node.state.lock().merged_by = txn.filter(|_| sent.is_ok() && version.is_some() && !layer.only_appends);
+            let (txn, sent) = self.send(node, layer, expect).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
             {
                 let state = &mut *node.state.lock();
@@ -165,19 +163,14 @@ impl Tree {
                 return Ok(());
             }
             let holder = node.shared.locks.holder(&layer.author.tenant);
-            let (is_diverged, may_merge) = {
-                let state = node.state.lock();
-                (state.is_diverged, state.may_merge(layer))
-            };
             match error.kind {
                 // Appends do not contend with a writer that keeps overtaking them.
-                ErrorKind::Exists if layer.only_appends && version.is_some() => {
+                ErrorKind::Exists if version.is_some() => {
                     let state = &mut *node.state.lock();
                     state.diverge_at(state.settled_size);
                     return Ok(());
                 }
-                ErrorKind::Exists if version.is_some() && resends < RESENDS_MAX => resends += 1,
-                ErrorKind::Exists if (layer.only_appends || may_merge) && !is_diverged => {
+                ErrorKind::Exists if layer.only_appends && !is_diverged => {
                     node.state.lock().diverge();
                     return Ok(());
                 }
@@ -213,23 +206,20 @@ impl Tree {
         }
     }
 
-    /// For a node that is no version of the file: what to commit, and onto which version, unless that is the layer as it is.
-    async fn rebase(&self, node: &Arc<Node>, layer: &Layer) -> Result<Option<(Layer, FileVersion)>> {
-        let (may_merge, is_read, size) = {
+    /// For appends whose node is no version of the file any more: the newest, if they would land where they were shown.
+    async fn version_to_append_to(&self, node: &Node, layer: &Layer) -> Result<Option<FileVersion>> {
+        let (is_read, size) = {
             let state = node.state.lock();
-            if !state.is_diverged || (layer.only_appends && state.sound_size.is_some()) {
+            if !state.is_diverged || state.sound_size.is_some() {
                 return Ok(None);
             }
-            (state.may_merge(layer), state.reader().is_some(), state.settled_size)
+            (state.reader().is_some(), state.settled_size)
         };
-        if !layer.only_appends {
-            return if may_merge { self.merge(node, layer).await.map(Some) } else { Err(FuseError::STALE) };
-        }
         // Appends that land where they were shown have misled no reader, whatever has been overwritten before them.
         if is_read && !self.is_transaction {
             match layer.author.tenant.files.lstat(&layer.author.path).await {
-                Ok(newest) if newest.size == size => return Ok(Some((layer.clone(), newest.file_version()))),
-                Err(error) if error.kind == ErrorKind::Unavailable => return Err(FuseError::IO),
+                Ok(newest) if newest.size == size => return Ok(Some(newest.file_version())),
+                Err(error) if error.kind == ErrorKind::Unavailable => return Err(self.set_back(node, error.into())),
                 _ => {}
             }
         }
@@ -373,12 +363,9 @@ impl Tree {
         Ok(())
     }
 
-    /// For one that is not to be sent again, and is in no base. Readers need its bytes, and so do stores that are yet to be merged.
+    /// For one that is not to be sent again, and is in no base. Readers need its bytes.
     async fn retire_first_layer(&self, node: &Node, layer: &Layer) {
-        let is_needed = {
-            let state = node.state.lock();
-            state.reader().is_some() || (state.is_diverged && state.layers().skip(1).any(|it| state.may_merge(it)))
-        };
+        let is_needed = node.state.lock().reader().is_some();
         if !is_needed || self.keep_for_readers(node, layer).await.is_err() {
             let state = &mut *node.state.lock();
             (state.base, state.spill) = (None, None);
@@ -394,7 +381,7 @@ impl Tree {
         spill.write().await.add(layer).await?;
         let state = &mut *node.state.lock();
         state.sealed.pop_front();
-        state.spill = Some(spill).filter(|_| !state.files.is_empty() || state.is_dirty());
+        state.spill = Some(spill).filter(|_| !state.files.is_empty());
         Ok(())
     }
 

@@ -89,8 +89,6 @@ pub struct Layer {
     pub begun: Instant,
     /// If so it can be committed at the file's true end, whatever others have done.
     pub only_appends: bool,
-    /// Whether it has only stores to mappings, by programs that take no lock on its file.
-    pub only_stores: bool,
     /// The open file that has made all its edits, if one has.
     pub sole_editor: Option<FileHandle>,
     /// Whether that file's `close` has failed, so that it must not commit.
@@ -126,7 +124,6 @@ impl Layer {
             author,
             begun: Instant::now(),
             only_appends: true,
-            only_stores: false,
             sole_editor: None,
             is_given_up: false,
             ends_in_append: false,

@@ -12,7 +12,7 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `paths`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `layer`, `commits`, `merging`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
@@ -50,7 +50,6 @@ mod logs;
 mod long_listing;
 mod losses;
 mod mappings;
-mod merging;
 mod names;
 mod nodes;
 mod open_file;

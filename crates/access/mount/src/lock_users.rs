@@ -130,9 +130,6 @@ impl Tree {
     async fn commit_since(self: &Arc<Self>, node: &Arc<Node>, taking: Taking) -> Result<()> {
         let collected = self.collect_stores(node).await;
         let is_written = node.state.lock().edited_at > taking.tick;
-        if is_written {
-            node.state.lock().note_awaited(self.tick());
-        }
         let Err(fault) = collected.and(if is_written { self.flush(node, None).await } else { Ok(()) }) else {
             return Ok(());
         };

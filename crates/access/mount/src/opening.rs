@@ -401,8 +401,7 @@ impl Tree {
     pub fn tidy(&self, node: &Node) {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
-        let may_merge = state.is_dirty() && state.layers().any(|layer| state.may_merge(layer));
-        if state.reader().is_none() && !may_merge && (state.files.is_empty() || !state.is_private) {
+        if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
             (state.base, state.spill) = (None, None);
         }
         if state.files.is_empty() && !state.is_dirty() {

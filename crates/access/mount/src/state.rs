@@ -14,7 +14,6 @@ use pactfs_client::Files;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
 use pactfs_types::{FsPath, InodeId, Position, TxnId};
-use rangemap::RangeSet;
 use tokio::sync::RwLock;
 
 use crate::fault::{FuseError, Result};
@@ -101,12 +100,6 @@ pub struct State {
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
-    /// The tick of the last call that reports whether its stores have committed. Earlier layers are not [merged](crate::merging).
-    /// It is the last tick of all once the pages may hold refused bytes, which must not pass for stores.
-    pub awaited_at: u64,
-    /// The commit that last merged its stores, and the ranges that are known to have been theirs then.
-    pub merged_by: Option<TxnId>,
-    pub merged: RangeSet<u64>,
     /// Whether it has let the lease go while it could be mapped for writing without a lock.
     pub has_given_way: bool,
     /// How often it has moved on to a version that its own commits did not make.
@@ -179,9 +172,6 @@ impl State {
             is_private: false,
             is_log: false,
             is_secured: false,
-            awaited_at: 0,
-            merged_by: None,
-            merged: RangeSet::new(),
             has_given_way: false,
             moves: 0,
             has_new_pages: false,
@@ -253,7 +243,7 @@ impl State {
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
         (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
-        (self.is_broken_off, self.has_new_pages, self.merged_by, self.awaited_at) = (false, true, None, 0);
+        (self.is_broken_off, self.has_new_pages) = (false, true);
         self.moves += 1;
         self.lineage.clear();
     }
@@ -320,19 +310,6 @@ impl State {
         is_clean
     }
 
-    pub fn note_awaited(&mut self, tick: u64) {
-        self.awaited_at = self.awaited_at.max(tick);
-    }
-
-    pub fn may_merge(&self, layer: &Layer) -> bool {
-        layer.only_stores && layer.number > self.awaited_at
-    }
-
-    /// Whether the layer is for whichever version is the newest when it commits.
-    pub fn floats(&self, layer: &Layer) -> bool {
-        layer.only_appends || (self.is_diverged && self.may_merge(layer))
-    }
-
     /// Whether the file has bytes of another client's where this node shows its own appends.
     pub fn is_displaced_by(&self, newest: &Stat) -> bool {
         let is_ours = newest.changed_by == self.version.by || self.lineage.contains(&newest.changed_by);
@@ -397,7 +374,7 @@ impl State {
 
     /// Whether another's commit would cost it writes that it has accepted.
     pub fn has_writes_in_place(&self) -> bool {
-        self.is_dirty() && self.layers().any(|layer| !self.floats(layer))
+        self.is_dirty() && self.layers().any(|layer| !layer.only_appends)
     }
 }
 

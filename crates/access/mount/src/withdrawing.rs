@@ -58,7 +58,7 @@ impl Tree {
             if !state.is_only_appended_to() {
                 state.seal();
                 state.diverge();
-                (state.has_given_way, state.has_new_pages, state.awaited_at) = (true, true, u64::MAX);
+                (state.has_given_way, state.has_new_pages) = (true, true);
             }
             state.withdrawn.push(file.handle);
             fault

@@ -20,7 +20,7 @@ use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::opener::{Opener, Stance};
+use crate::opener::Opener;
 use crate::processes::writes_made_by;
 use crate::state::State;
 use crate::tree::{Tree, describe};
@@ -57,7 +57,6 @@ struct Author<'a> {
     fence: Option<&'a LockHolder>,
     /// Whether it is a write-back, which may have anybody's stores.
     stores: bool,
-    may_merge: bool,
 }
 
 impl Tree {
@@ -69,7 +68,6 @@ impl Tree {
             edited = self.commit_if_last_frame(file, *offset, data).await;
         }
         if edited.is_err() && written.is_some() {
-            file.node.state.lock().awaited_at = u64::MAX;
             self.purge(&file.node).await;
         }
         edited
@@ -251,10 +249,7 @@ impl Tree {
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
-        // A program that takes locks relies on what it has read, and hears of a refusal from its unlock.
-        let takes_locks = state.files.iter().any(|it| it.may_store() && it.stance != Stance::Holding);
-        let may_merge = stores && !self.is_transaction && !takes_locks;
-        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log), stores, may_merge };
+        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log), stores };
         match edit {
             Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {
                 return Err(FuseError(Errno::EFBIG));
@@ -305,10 +300,9 @@ impl Tree {
         let may_be_anothers = by.stores && state.files.iter().any(|it| it.may_store() && it.handle != by.file.handle);
         let layer = state.open.get_or_insert_with(|| {
             let mut layer = Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers);
-            (layer.only_stores, layer.sole_editor) = (true, Some(by.file.handle));
+            layer.sole_editor = Some(by.file.handle);
             layer
         });
-        layer.only_stores &= by.may_merge;
         layer.sole_editor.take_if(|editor| *editor != by.file.handle || may_be_anothers);
         if layer.fence.is_none() {
             layer.fence = by.fence.cloned();

@@ -163,10 +163,9 @@ impl KernelRequests {
         // Any child that has inherited the descriptor causes a flush, and ignores its result. So nobody counts as told.
         if flushed.is_err() {
             file.note_failed_close();
+            file.node.state.lock().has_failed_a_close = true;
         }
-        let may_write = file.check_may_write();
-        file.node.state.lock().has_failed_a_close |= flushed.and(may_write).is_err();
-        Ok(flushed.and(unlocked).and(may_write)?)
+        Ok(flushed.and(unlocked).and(file.check_may_write())?)
     }
 
     pub async fn fsync(&self, ino: INodeNo, handle: FileHandle) -> Result<()> {
@@ -188,7 +187,6 @@ impl KernelRequests {
         if !file.access.write {
             return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(&node))?);
         }
-        node.state.lock().note_awaited(self.tree.tick());
         self.tell(&file, self.tree.commit(&node).await)?;
         Ok(file.check_may_write()?)
     }
