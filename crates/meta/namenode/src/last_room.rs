@@ -5,7 +5,7 @@
 //! No quota need be set, and nobody has to be found guilty.
 //!
 //! Commits are charged more than they take, and some rows are freed again. So the accounts are cut down to what the disks show,
-//! the smallest first: a user who only rewrites is never stopped, and that gives nothing back to one who has filled them.
+//! the smallest first: a user who only rewrites gets their share back, and that gives nothing back to one who has filled them.
 //! They are kept in memory, so each namenode that becomes the coordinator starts afresh, with the room that is then left.
 
 use std::collections::BTreeMap;
