@@ -175,6 +175,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [following-the-code](reviews/following-the-code.md) | Can a stranger follow one write and one task through the source, from ARCHITECTURE.md alone? |
 | [upgrades](upgrades.md) | How is a cluster upgraded while it works, and rolled back, and what keeps a format from changing? |
 | [blocks-fixes](reviews/blocks-fixes.md) | Do the fixes for spread, probes, rot, ids and slow links hold, and are the tests that they changed as strict? |
+| [backups-leads](reviews/backups-leads.md) | Which of the leads about backups and moving data are bugs? |
 | [blocks-leads](reviews/blocks-leads.md) | Which of the leads about blocks are bugs? |
 | [jobs-fixes](reviews/jobs-fixes.md) | Do the fixes to jobs hold for a careless analyst, and are the tests that they changed as strict? |
 | [second-fixes-jobs](reviews/second-fixes-jobs.md) | Do the fixes that came of that review hold, and are the checks that reviewers changed as strict? |

@@ -322,6 +322,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hung-mount-on-a-file-stops-users-tasks](hung-mount-on-a-file-stops-users-tasks.md) | A mount that did not answer still hung the walk, unless it was listed as a folder |
 | [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
+| [hung-open-keeps-a-new-disk-out](hung-open-keeps-a-new-disk-out.md) | A disk that hung as it was opened kept its replacement from being served |
 | [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
 | [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |

@@ -15,5 +15,6 @@ Independent readings of the code had left these suspicions.
 | Rot in a copy that no row lists is known only in memory | reading only | A datanode reads each such copy that it is told to keep, before it is trusted |
 | Kept parts go after 15 minutes without word from their writer | reading only | Nothing of them has been confirmed, and no commit passes without receipts |
 | The copies that a read-only datanode was relieved of no longer count | an earlier trial | They go only once the block has all its copies elsewhere, so a loss takes all of those |
-| An `open` that hangs keeps a new disk on that folder from being served | reading only | Likely, until the process is restarted. It was not tried, and nothing was changed |
+| An `open` that hangs keeps a new disk on that folder from being served | a trial | [A bug](../bugs/hung-open-keeps-a-new-disk-out.md), fixed |
+| Each piece of a repair waits for a source that has fallen silent | a trial | Not shown: with one of two holders paused, three copies of a block of 64 MiB took 3 s |
 | A reader in a crowd checks only CRCs, and can slow the others | not tried | |

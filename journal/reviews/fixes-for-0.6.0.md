@@ -51,7 +51,6 @@ That is 18% slower, where [0.5.0](fixes-for-0.5.0.md#the-night) was 16%. The cau
 - On a mount, a reader of a log got `ESTALE` while three others only appended. `listdir` gets it while its folder is made again.
 - Through a cache, `open(f.name)` after a write, and `f.commit()` within the cache's transaction, now raise.
 - A false alarm of a rollback from two datanodes' keys now also stops the reads of users whom they call revoked.
-- A stalled drain advises deleting a snapshot without saying that a backup of the metadata needs it.
 - A publication may wait without end for a count that full namenodes have stalled.
 - A job that a restore has failed still advises `job resume`.
 - An attempt with no files in its working folder is not stopped for that disk being full. One trial showed no harm.

@@ -50,6 +50,10 @@ fn device_of(path: &Path) -> Option<u64> {
     std::path::absolute(path).ok()?.ancestors().find_map(|above| Some(fs::metadata(above).ok()?.dev()))
 }
 
+pub(crate) fn identity_of(path: &Path) -> Option<(u64, u64)> {
+    fs::metadata(path).ok().map(|it| (it.dev(), it.ino()))
+}
+
 fn is_blank(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|it| it.file_name() == LOST_AND_FOUND)),

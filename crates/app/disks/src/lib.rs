@@ -170,9 +170,13 @@ impl Supervisor {
     }
 
     async fn serve(self: &Arc<Self>, path: &Path, is_expected_new: bool, said: &mut String) -> Result<Infallible> {
+        let first = self.identity_of(path).await;
         let (this, folder) = (self.clone(), path.to_owned());
-        let OpenDisk { name, datanode, disk, bulkhead } =
-            self.host.blocking(move || this.open(&folder, is_expected_new)).await?;
+        let OpenDisk { name, datanode, disk, bulkhead } = tokio::select! {
+            biased;
+            () = self.until_replaced(path, first) => bail!("another disk has taken the place of one that was being opened"),
+            opened = self.host.blocking(move || this.open(&folder, is_expected_new)) => opened?,
+        };
         tracing::info!(disk = %name, folder = %path.display(), "serving a disk");
         said.clear();
         self.served.lock().insert(path.to_owned(), Served { name: Some(name), datanode: Arc::downgrade(&datanode) });
@@ -184,6 +188,23 @@ impl Supervisor {
             let disk = disk.clone();
             ensure!(self.host.blocking(move || disk.is_in_place()).await, "{name} has been unmounted or moved");
         }
+    }
+
+    /// Opening a disk that has failed may never end.
+    async fn until_replaced(&self, path: &Path, mut first: Option<(u64, u64)>) {
+        loop {
+            self.host.sleep(LOOK_EVERY).await;
+            if let Some(now) = self.identity_of(path).await
+                && *first.get_or_insert(now) != now
+            {
+                return;
+            }
+        }
+    }
+
+    async fn identity_of(&self, path: &Path) -> Option<(u64, u64)> {
+        let path = path.to_owned();
+        self.host.blocking(move || folders::identity_of(&path)).await
     }
 
     /// The folder's lock keeps it from being opened while any thread of its last datanode still has it.

@@ -154,3 +154,16 @@ fn it_is_refused_until_the_upgrade_is_finalized() {
     await_log(&cluster, "cannot be used until the cluster's upgrade is finalized");
     cluster.sh("rmdir disks/*");
 }
+
+#[test]
+fn a_disk_that_hangs_as_it_is_opened_is_swapped_without_a_restart() {
+    let (cluster, _) = gathered();
+    let _machine = Machine::start(&cluster);
+    await_disks(&cluster, 3, 0);
+    cluster.sh("mkdir bad new; mkfifo bad/owner; touch new/new-disk; mv bad disks/slot");
+    // This returns once the process has opened the FIFO, whose end it will never read.
+    let _writer = File::options().write(true).open(cluster.scratch().join("disks/slot/owner")).unwrap();
+    let [new, slot] = ["new", "disks/slot"].map(|it| cluster.scratch().join(it));
+    rustix::fs::renameat_with(rustix::fs::CWD, new, rustix::fs::CWD, slot, rustix::fs::RenameFlags::EXCHANGE).unwrap();
+    await_disks(&cluster, 4, 0);
+}
