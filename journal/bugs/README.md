@@ -156,6 +156,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
+| [dead-datanode-and-failover-stop-shedding](dead-datanode-and-failover-stop-shedding.md) | A dead datanode and a failover stop all shedding (open) |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [decoding-destroys-a-block-with-unnoticed-rot](decoding-destroys-a-block-with-unnoticed-rot.md) | Decoding destroyed a block of which four fragments had rotted unnoticed |
@@ -666,6 +667,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-data-shows-own-writes](resumed-data-shows-own-writes.md) | After `job resume`, `data` showed what the job's finished tasks had written |
 | [resumed-decoding-destroys-a-block-with-unnoticed-rot](resumed-decoding-destroys-a-block-with-unnoticed-rot.md) | Resumed decoding destroyed a block whose copy had rotted unnoticed |
 | [resumed-dependent-enters-closed-queue](resumed-dependent-enters-closed-queue.md) | A resumed dependent entered a closed queue |
+| [resumed-halved-restore-gives-wrong-times](resumed-halved-restore-gives-wrong-times.md) | A restore that was resumed within a split round gave wrong times |
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
@@ -743,7 +745,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sendfile-misses-growth](sendfile-misses-growth.md) | `sendfile` and mappings never saw a file grow that had had no pages |
 | [sendfile-stops-within-huge-append](sendfile-stops-within-huge-append.md) | `sendfile` can stop within another client's append of over 64 MiB (open) |
 | [sendfile-zeros-after-truncate](sendfile-zeros-after-truncate.md) | `sendfile` gave zeros after a file was cut and grew again |
-| [service-discards-a-killed-afreshs-draft](service-discards-a-killed-afreshs-draft.md) | The service discarded what a killed `--afresh` had sent |
+| [service-discards-a-killed-afreshs-draft](service-discards-a-killed-afreshs-draft.md) | The service discards what a killed `--afresh` had sent (open) |
 | [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
 | [shedding-fills-the-namenodes](shedding-fills-the-namenodes.md) | Shedding a snapshot can fill small namenodes to the last byte (open) |

@@ -1,15 +1,12 @@
-# The service discarded what a killed `--afresh` had sent
+# The service discards what a killed `--afresh` had sent (open)
 
-**Showed.** With `create --every` running, as the manual allows, the next `--afresh` always began from nothing.
+**Showed.** With `create --every` running, as the manual allows, the next `--afresh` begins from nothing.
 
-**Cause.** The catalog holds one draft, and a run that built on a point dropped one that did not.
+**Cause.** The catalog holds one draft, and a run that builds on a point drops one that does not.
 
-**Fix.** The service leaves such a draft in the catalog. A plain `create` by hand still discards it, which is how to give it up.
+**Tried, and undone.** The service left such a draft in the catalog. A draft that filled the target, or had an unreadable pack, then stopped the service for good, which is worse. The service also saved no draft of its own meanwhile.
+Having it finish the run afresh would stop it in the same way. A fix needs a second draft in the catalog, which gives way when room is short.
 
-**Cost.** The draft keeps its room, and meanwhile the service saves no draft of its own.
-
-**Rejected.** Having the service finish the run afresh. On a target that is too small for that, it would never make a point again.
-
-**Test.** `the_service_leaves_the_draft_of_a_killed_run_afresh`.
+**Test.** [A script](../../bugs/open/service-discards-a-killed-afreshs-draft).
 
 **Found by.** An independent test of the operator's tools.

@@ -129,11 +129,12 @@ impl DestinationTree for LocalDestination {
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
-        let fence = self.fence.clone();
+        let (fence, has_changed) = (self.fence.clone(), self.has_changed.clone());
         let stamp_all = move |tree: &LocalTree| {
             folders.iter().try_for_each(|(Seen { path, .. }, stamp)| {
                 fence.check(path)?;
                 let stamped = set_stamp(tree, &tree.open_folder(path)?, ".", Kind::Dir, stamp);
+                has_changed.fetch_or(stamped.is_ok(), Ordering::Relaxed);
                 stamped.with_context(|| format!("cannot set the attributes of {}", tree.shown(path)))
             })
         };

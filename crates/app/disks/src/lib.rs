@@ -14,11 +14,12 @@ mod joining;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use pactfs_datanode::Datanode;
 use pactfs_host::{Bulkhead, Disk, Host, Listener, LocalDisk, Network, Task};
 use pactfs_net::{SharedPort, formats};
@@ -172,11 +173,12 @@ impl Supervisor {
     async fn serve(self: &Arc<Self>, path: &Path, is_expected_new: bool, said: &mut String) -> Result<Infallible> {
         let first = self.identity_of(path).await;
         let (this, folder) = (self.clone(), path.to_owned());
-        let OpenDisk { name, datanode, disk, bulkhead } = tokio::select! {
-            biased;
-            () = self.until_replaced(path, first) => bail!("another disk has taken the place of one that was being opened"),
-            opened = self.host.blocking(move || this.open(&folder, is_expected_new)) => opened?,
-        };
+        let opening = pin!(self.host.blocking(move || this.open(&folder, is_expected_new)));
+        let OpenDisk { name, datanode, disk, bulkhead } =
+            match select(opening, pin!(self.until_replaced(path, first))).await {
+                Either::Left((opened, _)) => opened?,
+                Either::Right(_) => bail!("another disk has taken the place of one that was being opened"),
+            };
         tracing::info!(disk = %name, folder = %path.display(), "serving a disk");
         said.clear();
         self.served.lock().insert(path.to_owned(), Served { name: Some(name), datanode: Arc::downgrade(&datanode) });

@@ -144,16 +144,7 @@ impl Backup {
             why_not_by_workers: None,
         };
         let Self { is_afresh, compares_all, .. } = *self;
-        let mut run = Run {
-            client,
-            sender,
-            is_afresh,
-            is_service: self.every.is_some(),
-            spares_draft: false,
-            compares_all,
-            lacks_deep_paths: false,
-            names_missed: 0,
-        };
+        let mut run = Run { client, sender, is_afresh, compares_all, lacks_deep_paths: false, names_missed: 0 };
         let point = match run.make_point(&before, &warn).await {
             Ok(point) => point,
             Err(error) => {

@@ -43,10 +43,6 @@ pub struct Run<'r> {
     pub client: &'r Client,
     pub sender: Sender,
     pub is_afresh: bool,
-    /// The service leaves the draft of a run afresh for the next such run. Any other run discards it.
-    pub is_service: bool,
-    /// It does so now, and so saves no draft of its own.
-    pub spares_draft: bool,
     pub compares_all: bool,
     pub lacks_deep_paths: bool,
     /// Changed names that the cluster had not reported.
@@ -74,12 +70,8 @@ impl Run<'_> {
             None => None,
         };
         // A draft is of use only to a run that trusts all that it was built on.
-        let own = before.draft.filter(|it| witnesses.contains(&it.run));
-        let is_of_use = |draft: &PointDraft| draft.has_base == base.is_some();
-        let kept =
-            self.enter(before, own.filter(|it| is_of_use(it) || (self.is_service && !it.has_base)), warn).await?;
-        let (draft, spared) = (kept.filter(is_of_use), kept.filter(|it| !is_of_use(it)));
-        self.spares_draft = spared.is_some();
+        let draft = before.draft.filter(|it| witnesses.contains(&it.run) && it.has_base == base.is_some());
+        let draft = self.enter(before, draft, warn).await?;
 
         let pin = pin_name(target, id);
         client.create_snapshot(&pin).await?;
@@ -130,7 +122,7 @@ impl Run<'_> {
         ensure!(client.snapshots().await?.contains(taken), "the backup's snapshot was deleted or replaced meanwhile");
         let name = manifest_name(id);
         target.store.put_if_absent(&name, target.seal_record(&name, &point)).await?;
-        let catalog = target.change_catalog(|it| it.publish(id, spared)).await?;
+        let catalog = target.change_catalog(|it| it.publish(id)).await?;
         ensure!(catalog.points.contains(&id), DISMISSED);
         Ok(point)
     }
@@ -222,7 +214,7 @@ impl Run<'_> {
             }
             names += round.len() as u64;
             *tables = run_round(&mut self.sender, *tables, base.unwrap_or_default(), round).await?;
-            if !is_last && !self.spares_draft {
+            if !is_last {
                 let draft = PointDraft { run: self.sender.run, has_base: base.is_some(), tables: *tables };
                 let save = |it: &mut Catalog| {
                     if it.runs == [draft.run] {

@@ -131,7 +131,8 @@ async fn restore_noting(
     while let Some(round) = planner.next_round().await? {
         draft.reach(stage + 1, &round.before, &round.linked_symlinks).await?;
         stage += 2;
-        if draft.note.stage < stage {
+        // Once part of `after` has committed the bytes are there, and writing them again would undo the times that it set.
+        if draft.note.stage < stage && draft.note.done == 0 {
             bytes_written += round.writes.iter().map(|write| u64::from(write.span.bytes)).sum::<u64>();
             writing::write_spans(client, target, round.writes).await?;
         }

@@ -32,11 +32,10 @@ impl Catalog {
         (16 * self.points.len()).max(16 << 10).next_power_of_two()
     }
 
-    /// No draft stays but the one that is `spared`.
-    pub fn publish(&mut self, run: PointId, spared: Option<PointDraft>) {
+    pub fn publish(&mut self, run: PointId) {
         if self.runs.contains(&run) {
             self.points.push(run);
-            (self.runs, self.draft) = (Vec::new(), self.draft.filter(|&it| Some(it) == spared));
+            (self.runs, self.draft) = (Vec::new(), None);
         }
     }
 }

@@ -331,12 +331,15 @@ impl Store {
     /// Its disk may have been unmounted, or another put in its place.
     async fn check_mounted(&self) -> Result<(), Error> {
         let (TargetAddress::Folder(_), Some(expected)) = (&self.address, self.label.get()) else { return Ok(()) };
-        let why = match if_found(self.fetch(&self.path(LABEL), None).await)? {
-            Some(label) if label == *expected => return Ok(()),
-            Some(_) => format!("it now has the {LABEL} of another target; mount its own disk"),
-            None => format!("it now has no {LABEL}; mount its disk"),
-        };
-        Err(passing(std::io::Error::other(why)))
+        match if_found(self.fetch(&self.path(LABEL), None).await)? {
+            Some(label) if label == *expected => Ok(()),
+            // It may be there to stay, so this is not waited out.
+            Some(_) => Err(Error::Precondition {
+                path: LABEL.to_owned(),
+                source: "it is now that of another target; mount the right disk, and run this again".into(),
+            }),
+            None => Err(passing(std::io::Error::other(format!("it now has no {LABEL}; mount its disk")))),
+        }
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Children> {

@@ -269,14 +269,13 @@ fn no_point_lacks_packs_for_another_disk_having_been_mounted_for_a_while() {
 }
 
 #[test]
-fn the_service_leaves_the_draft_of_a_killed_run_afresh() {
+fn a_run_that_waits_for_room_ends_when_another_target_takes_the_place_of_its_own() {
     let cluster = Cluster::new();
-    let Some(_disk) = Mounted::small_disk(&cluster, "3m") else { return };
-    cluster.sh("head -c 100K /dev/urandom | pactfs put - /a; pactfs truncate --size 300GiB /a
-        head -c 1M /dev/urandom | pactfs put - /b; pactfs backup create disk/vault; head -c 1M /dev/zero > disk/ballast");
-    drop(Background::create_until(&cluster, &["--afresh"], "waiting for the target"));
-    cluster.sh("rm disk/ballast; echo | pactfs put - /c; pactfs backup create disk/vault --every 1h > made & trap 'kill $!' EXIT
-        until [ -s made ]; do sleep 0.1; done; pactfs backup prune --keep 1 disk/vault");
-    assert_eq!(cluster.json("backup create disk/vault --afresh")["bytes_sent"], (1 << 20) + 1);
-    cluster.sh("pactfs backup verify disk/vault");
+    let Some(_disk) = Mounted::small_disk(&cluster, "1m") else { return };
+    cluster.sh(
+        "pactfs backup create disk/vault; pactfs backup create other; head -c 2M /dev/urandom | pactfs put - /reads",
+    );
+    let mut creating = Background::create_until(&cluster, &[], "waiting for the target");
+    cluster.sh("mount --bind other disk/vault");
+    eventually("it has failed", || creating.0.try_wait().unwrap().is_some_and(|status| !status.success()));
 }

@@ -627,4 +627,9 @@ fn an_export_that_fails_exits_1_only_if_it_has_changed_no_name() {
         echo x | pactfs put - /tree/below/clash");
     cluster.try_sh("pactfs export /tree copy").failed(1, "is a folder in the copy");
     cluster.try_sh("echo x | pactfs put - /tree/new; pactfs export /tree copy").failed(3, "is a folder in the copy");
+    // It opens a read-only folder before it tries to write there.
+    cluster.sh("pactfs put /dev/null /two/closed/old; pactfs chmod 555 /two/closed; pactfs export /two two
+        echo x | pactfs put - /two/closed/new");
+    let failing = preload(&cluster, "#include <errno.h>\nint fdatasync(int file) { errno = EIO; return -1; }");
+    cluster.try_sh(&format!("{failing} pactfs export /two two")).failed(3, "Input/output error");
 }
