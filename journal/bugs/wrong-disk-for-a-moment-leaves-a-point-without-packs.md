@@ -6,6 +6,7 @@
 
 **Fix.** Every request to a folder, a read or a deletion too, counts only if the label is the one that was opened, before it and after. With no label it waits, and with another it fails. At first it waited for that too, and a service then never took to a new disk. A clone of the disk has the same label,
 so a run also finds each of its own packs before it publishes.
+That comes between two readings of the catalog, since the test once failed when it came earlier: the packs had probably been found on the clone, just before that was unmounted.
 
 **Cost.** Two reads of the label for each request to a folder. A run reads the pages that it has written once more.
 

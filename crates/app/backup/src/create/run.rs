@@ -98,13 +98,6 @@ impl Run<'_> {
             self.names_missed = if last_pin.is_some() { names } else { 0 };
         }
         self.apply(changes::among_kept_files(&snapshot, target, tables.names).await?, &mut tables, pieces).await?;
-        if draft.is_some() {
-            // The `prune` of release 0.4.0 deletes the packs of a draft whose run has been dismissed.
-            needed_packs(target, tables).await?;
-        } else {
-            // A clone of the target's disk has its label, and may have stood in its place for a while.
-            check_packs_of(target, tables, id).await?;
-        }
 
         let folder_quotas = snapshot.folder_quotas().await?.into_iter().map(|it| (it.path.to_string(), it.quota));
         let point = Point {
@@ -122,6 +115,15 @@ impl Run<'_> {
         ensure!(client.snapshots().await?.contains(taken), "the backup's snapshot was deleted or replaced meanwhile");
         let name = manifest_name(id);
         target.store.put_if_absent(&name, target.seal_record(&name, &point)).await?;
+        // A clone of the target's disk has its label, and may have stood in its place for a while. Its catalog lacks this run,
+        // so all is looked for between two readings of that.
+        ensure!(target.catalog().await?.runs.contains(&id), DISMISSED);
+        match draft {
+            // The `prune` of release 0.4.0 deletes the packs of a draft whose run has been dismissed.
+            Some(_) => needed_packs(target, tables).await.map(drop)?,
+            None => check_packs_of(target, tables, id).await?,
+        }
+        target.manifest(id).await?;
         let catalog = target.change_catalog(|it| it.publish(id)).await?;
         ensure!(catalog.points.contains(&id), DISMISSED);
         Ok(point)

@@ -288,14 +288,13 @@ fn a_restore_that_stops_names_its_draft_and_exits_3_if_it_has_made_folders() {
 
 #[test]
 fn a_round_that_was_split_and_is_resumed_keeps_its_times() {
-    let cluster = Cluster::new();
-    // The first files are stamped in the first part of a round, and the last one, which is a clone, passes a quota.
-    cluster.sh(r#"mkdir t; (cd t; seq 10000 19000 | xargs touch); echo first > t/0; touch -d @1000000000 t/0
-        pactfs import t /t; pactfs cp /t/0 /t/z; pactfs chown ada /t/z; pactfs backup create vault
-        pactfs quota set --user ada --bytes 7"#);
-    let deep = format!("/{}", "d".repeat(249)).repeat(15);
-    let restore = format!("pactfs backup restore vault /t {deep}/again");
-    cluster.try_sh(&restore).failed(1, "quota");
-    cluster.sh(&format!("pactfs quota set --user ada --bytes 99; {restore}"));
-    assert_eq!(cluster.json(&format!("stat {deep}/again/0"))["mtime"].as_f64(), Some(1e9));
+    let layout = pactfs_types::config::Layout { block_bytes: 1 << 20, copies: 2 };
+    // With the smaller blocks of the new cluster, the clones have too many extents for one transaction.
+    let (lost, new) = (Cluster::with(ClusterShape { layout, ..small() }), Cluster::new());
+    lost.sh("mkdir t; head -c 32M /dev/urandom > t/0; touch -d @1000000000 t/0; pactfs import t /t
+        for n in $(seq 270); do pactfs cp /t/0 /t/$n; done; pactfs backup create vault");
+    let restore = format!("pactfs backup restore {}/vault /t", lost.scratch().display());
+    new.try_sh(&format!("pactfs quota set --user admin --bytes 6GiB; {restore}")).failed(1, "quota");
+    new.sh(&format!("pactfs quota set --user admin --bytes 100GiB; {restore}"));
+    assert_eq!(new.json("stat /t/0")["mtime"].as_f64(), Some(1e9));
 }
