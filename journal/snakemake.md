@@ -59,8 +59,8 @@ A worker that is not root has not been tried, since only root could open `/dev/f
 ## Hard links
 
 The overlay copies each name of a file up apart, and what it holds at the end does not say what a rule did. Three releases inferred that, and each got some rules wrong.
-The rule is now: **a job is stored only if every copy of a hard-linked file is still there, and has at most grown, with no other name opened.** Otherwise it fails and changes nothing.
-That needs two facts that the upper layer lacks, and the worker's snapshot now records both: which names were opened, and which were copied up.
+This rule was tried in `c160736b`, and **undone**: a job is stored only if every copy of a hard-linked file is still there, and has at most grown, with no other name opened.
+It needs two facts that the upper layer lacks, which the worker's snapshot recorded: which names were opened, and which were copied up.
 Counting lookups in place of opens refused a plain append, since Snakemake itself looks up the names in its working folder.
 
 | way to know of a copy-up | |
@@ -69,7 +69,14 @@ Counting lookups in place of opens refused a plain append, since Snakemake itsel
 | Intercepting `unlink` and `rename` with seccomp | Not built. A signal would make those calls fail with `EINTR`, which programs do not expect. |
 | `inotify` on the overlay's work folder | Not built. Its events name inodes, whose numbers are reused. |
 | A read of the file's extended attribute | `cp -a` reads it too, so `cp -a a c; rm a` would be refused. |
-| **The request for the file's flags, which a copy-up makes since Linux 5.15** | Kept. A folder's copy-up makes it too, which proves for each job that its kernel does. |
+| **The request for the file's flags, which a copy-up makes since Linux 5.15** | Used. A folder's copy-up makes it too, which proves for each job that its kernel does. |
 
-It refuses some rules that came out right before: an overwrite of a hard link in place, a rename or `chmod` of one that is then removed, an append beside an open of another name,
-and `cp -a` of a folder with hard links that is then removed. Each leaves the same evidence as a rule that came out wrong. On an older worker or kernel it refuses every rule that changes or removes a hard link.
+An independent test ran 47 rules. The rule refused 18 that 0.6.0 stores as a disk does, among them `chmod -R u+w d; rm -rf d`, `git gc` and any overwrite in place.
+It also refused a job for another job's `ln`, since an account's tasks share a file's node, and still passed a write that was read by another name and then put back.
+Narrowing it does not save the loss that it was made for: `touch a; rm a`, which `git gc` does, leaves the same record and upper layer as `printf + >> a; rm a`.
+
+Left to try:
+
+- **True link counts.** On a plain overlay `cp -a n a` then unlinks its target, `>` and `>>` copy it up, and `mv d e` keeps the links within `d`. That loses the overlay's mark of origin, for which a record of copy-ups could stand in. Only that fact has been shown.
+- A record for each task and not each account, with the order of opens and copy-ups, would tell a stale read from a sound one.
+- A mount of pactfs in a transaction, in place of the overlay, has real hard links.

@@ -6,7 +6,7 @@
 
 **Fix.** None. `cp -p` copies no extended attribute, so its result cannot be told from a file that the rule wrote.
 
-**Why no rule can decide it.** `cp cohort out` and `cp -p cohort out` differ only in the time that they leave, and Snakemake then touches the output. On a disk the first has your group. Failing both would refuse every copy of a group's file, and showing true groups takes a mapping that only root can make.
+**Left to try.** An independent test refuted the claim that no rule can decide it. `cp -p` reads its source's `system.posix_acl_access` and `cp` does not, though nobody has checked that this reaches the worker. A copy that is no declared output keeps its source's time. And the leak can be closed without deciding, by withholding group rights from a copy of another group's file, as `take_after` does. Showing true groups takes a mapping that only root can make.
 
 **Test.** `test_a_copy_by_cp_p_keeps_its_group`, which is expected to fail.
 

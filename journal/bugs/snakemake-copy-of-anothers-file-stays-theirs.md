@@ -6,7 +6,7 @@
 
 **Fix.** A copy of another's file counts as a rename only if its whole folder has gone the same way. `cp -a` and `rm -r` of a folder leave just what `mv` does, so that case is still open, as is the second way.
 
-**Why no rule can decide it.** The overlay refuses a folder's rename before it asks the snapshot anything, and `mv` then runs the very code of `cp -a` and `rm -r`. Failing both would refuse every `mv` of a folder that holds another's file, which now comes out right.
+**Why no rule can decide it.** The overlay refuses a folder's rename before it asks the snapshot anything, and `mv` then runs the very code of `cp -a` and `rm -r`. Failing both would refuse every `mv` of a folder that holds another's file, which now comes out right. That argues nothing for the second way, for which no fix has been tried.
 
 **Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`. `test_so_is_a_copy_of_anothers_folder` is expected to fail. The second way has none.
 

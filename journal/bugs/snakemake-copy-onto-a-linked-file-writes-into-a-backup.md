@@ -1,11 +1,11 @@
-# A Snakemake rule's copy onto a hard link overwrote a backup
+# A Snakemake rule's copy onto a hard link overwrites a backup (open)
 
-**Showed.** With `a` and `c` both hard-linked, `cp -a a c; rm a; mv c n; echo new > n` overwrote the other name of `a`. `cp -a` of a new file onto a hard link overwrote its other names too.
+**Showed.** With `a` and `c` both hard-linked, `cp -a a c; rm a; mv c n; echo new > n` overwrites the other name of `a`. `cp -a` of a new file onto a hard link overwrites its other names too.
 
-**Cause.** The first was taken for a rename, and the second for a write in place.
+**Cause.** The first is taken for a rename, and the second for a write in place.
 
-**Fix.** The job fails. No job overwrites bytes that another name shows. See [the rule, and what it refuses](../snakemake.md#hard-links).
+**Fix.** None. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
 
-**Test.** `test_a_rule_whose_effect_on_other_hard_links_cannot_be_told_changes_nothing`.
+**Test.** Two cases of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, which are expected to fail.
 
 **Found by.** An independent test of the clients.

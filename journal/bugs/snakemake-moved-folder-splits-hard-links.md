@@ -1,11 +1,13 @@
-# A Snakemake rule's `mv` of a folder split its hard links
+# A Snakemake rule's `mv` of a folder splits its hard links (open)
 
 **Showed.** Each hard-linked file in the folder became a separate file of the submitter's.
 
 **Cause.** In the overlay `mv` copies a folder and removes it, which leaves just what `cp -a` and `rm -r` leave.
 
-**Fix.** The job fails. Taking it for a rename kept a deliberate copy linked to its original, and joining only the names within the folder [lost a `chmod`](snakemake-moved-folder-loses-a-chmod.md). See [the rule, and what it refuses](../snakemake.md#hard-links).
+**Fix.** None. Taking it for a rename kept a deliberate copy linked to its original, which a later edit then destroyed. Joining only the names within the folder [lost a `chmod`, and joined names that the rule had parted](snakemake-moved-folder-loses-a-chmod.md).
 
-**Test.** `test_a_rule_whose_effect_on_other_hard_links_cannot_be_told_changes_nothing`.
+**Failing such a job** refused sound rules too. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
+
+**Test.** `test_a_moved_folder_keeps_its_hard_links`, which is expected to fail.
 
 **Found by.** An independent test of the clients.

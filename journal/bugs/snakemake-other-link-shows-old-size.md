@@ -1,11 +1,11 @@
 # In a Snakemake rule, a file's other hard link shows its old size and mode (open)
 
-**Showed.** After `printf + >> a`, `stat` of another name of that file gives the old size until the job commits. So it is with times and modes. What is stored is right.
+**Showed.** After `printf + >> a`, `stat` of another name of that file gives the old size until the job commits. So it is with times and modes, and `chmod 755 a; cp a2 n` stores `n` with the old mode.
 
 **Cause.** The overlay copies each name up apart.
 
-**Fix.** [A job that opens the other name fails](../snakemake.md#hard-links). A `stat` reaches the worker only as a lookup, and Snakemake looks up the names in its working folder itself. Failing on those was tried, and refused a plain append.
+**Fix.** None. Failing on every lookup of another name refused a plain append, since Snakemake looks up the names in its working folder itself. Left to try: with no caching of such files' attributes, the worker would see a `stat` that comes after the copy-up.
 
-**Test.** `test_another_name_shows_the_size_after_an_append`, which is expected to fail.
+**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, which is expected to fail.
 
-**Found by.** Reading, while [its family](snakemake-write-by-a-removed-link-is-lost.md) was mended.
+**Found by.** Reading, and an independent test for the stored mode.

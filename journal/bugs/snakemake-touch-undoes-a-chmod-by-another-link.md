@@ -1,11 +1,11 @@
-# A Snakemake rule's `touch` undid its `chmod` by another hard link
+# A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link (open)
 
-**Showed.** After `chmod 600 a; touch a2` the file could keep its old mode.
+**Showed.** After `chmod 600 a; touch a2` the file can keep its old mode. After `chmod 600 a; chmod 644 a2` it has the first.
 
-**Cause.** Each name's copy was stored with its own mode.
+**Cause.** Each name's copy is stored with its own mode, and the overlay keeps no order.
 
-**Fix.** The job fails if the copies' modes differ. See [the rule, and what it refuses](../snakemake.md#hard-links).
+**Fix.** None. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
 
-**Test.** `test_a_rule_whose_effect_on_other_hard_links_cannot_be_told_changes_nothing`.
+**Test.** `test_the_last_chmod_counts_by_whichever_hard_link_it_is_made`, which is expected to fail.
 
 **Found by.** A new test of its family.

@@ -1,11 +1,13 @@
-# A Snakemake rule's write by a hard link that it then removed was lost
+# A Snakemake rule's write by a hard link that it then removes is lost (open)
 
-**Showed.** `a` and `b` were one file. A rule appended to `a` and removed it, and `b` never got the append. Within the rule, `b` also read as before.
+**Showed.** `a` and `b` are one file. A rule appends to `a` and removes it, and `b` never gets the append. Within the rule, `b` also reads as before.
 
 **Cause.** The overlay copies each name up apart, and removing the name removes the copy. It then holds just what a plain removal leaves.
 
-**Fix.** The worker records each copy-up. The job fails if a copy has gone, or if it has opened another name of a file that it appended to. See [the rule, and what it refuses](../snakemake.md#hard-links).
+**Fix.** None. The overlay's `index=on` needs file handles, which a user namespace cannot open. Refusing every removal of a hard link would fail each rerun of a rule whose output is one.
 
-**Test.** `test_a_rule_whose_effect_on_other_hard_links_cannot_be_told_changes_nothing`.
+**Failing such a job** refused sound rules too. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
+
+**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, which is expected to fail.
 
 **Found by.** An independent test of the clients.

@@ -27,7 +27,6 @@ PR_SET_CHILD_SUBREAPER = 36
 VERSION = "user.pactfs.version"
 # Each file has its version under one of these too. `cp -a` onto a file replaces only those that its source has.
 ALONE, LINKED = "user.pactfs.alone", "user.pactfs.linked"
-USES = "user.pactfs.uses."
 # The executor submits a job again if these are its last words.
 RUN_AGAIN = ", so the job has changed nothing, and must run again"
 
@@ -134,15 +133,6 @@ class Entry:
         """Whether it is that very file, perhaps renamed, and not a copy such as `cp -a` makes."""
         return bool(self.origin) and attribute("upper" / self.path, "user.overlay.origin") is not None
 
-    def is_copied_up_link(self) -> bool:
-        """`cp -a` onto another file leaves that one's `ALONE`, or else takes away the only copy of its version."""
-        upper = "upper" / self.path
-        return self.is_copied_up() and attribute(upper, LINKED) == self.origin and not attribute(upper, ALONE)
-
-    def begins_with(self, source: Path) -> bool:
-        lower = "lower" / source
-        return subprocess.run(["cmp", "--quiet", f"--bytes={lower.lstat().st_size}", lower, "upper" / self.path]).returncode == 0
-
     def is_in_place(self) -> bool:
         return bool(self.old and self.origin) and self.origin == attribute("lower" / self.path, VERSION)
 
@@ -201,8 +191,8 @@ class Changes:
             if stat.S_ISREG(entry.new.st_mode):
                 names.setdefault(entry.new.st_ino, []).append(entry.path)
         files = [self.entries[paths[0]] for paths in names.values()]
-        self.check_hard_links(files)
         sources = self.find_renamed(files)
+        self.check_links_agree(files, sources)
         folders = [entry.path for entry in self.entries.values() if stat.S_ISDIR(entry.new.st_mode) and not entry.is_merged]
         models = {folder: self.model_of(folder) for folder in folders}
         parked = {path: self.park(source, parking) for path, source in sources.items()}
@@ -237,9 +227,6 @@ class Changes:
             if entry.old and not entry.is_merged and not has_stayed and entry.path not in self.spared:
                 yield from leaves_in_snapshot(entry.path)
 
-    def keeps_folder_of(self, path: Path) -> bool:
-        return path.parent == Path() or (path.parent in self.entries and self.entries[path.parent].is_merged)
-
     def came_with_its_folder(self, file: Entry) -> bool:
         if not (source := self.moved_from(file.path.parent)):
             return False
@@ -261,48 +248,36 @@ class Changes:
             version = attribute("lower" / path, VERSION)
             if version in renamed or not (path in self.entries and self.entries[path].is_in_place()):
                 vacated.setdefault(version, []).append(path)
+        linked = {attribute("lower" / path, LINKED) for path in (self.vacated() if renamed else [])} - {None}
         sources = {}
         for file in filter(lambda file: vacated.get(file.origin), strays):
             source = vacated[file.origin].pop()
             found = current(source) or clash(source)
             if not file.is_copied_up():
-                if found["links"] > 1 and not self.keeps_folder_of(source):
-                    refuse_link(source, "moved its folder, or copied it and removed its folder")
                 # A copy shares nothing with the old file's other names, and is its maker's, who may give it any mode.
                 is_carried = self.came_with_its_folder(file) and ("lower" / source).lstat().st_mode == file.new.st_mode
                 is_renamed = found["links"] == 1 and (found["owner"] == submitter() or is_carried)
             else:
-                is_renamed = found["links"] == 1 or file.is_copied_up_link()
+                # `cp -a` onto an old file looks like a rename, unless no other file can have been its target.
+                is_no_copy = (not file.old or linked == {file.origin}) and not attribute("upper" / file.path, ALONE)
+                is_renamed = found["links"] == 1 or is_no_copy
             if is_renamed:
                 sources[file.path] = source
             else:
                 self.models[file.path] = found
         return sources
 
-    def check_hard_links(self, files: list[Entry]) -> None:
-        """The overlay copies each name of a file apart. Exits unless that is sure to have ended as one file would.
-
-        So each copy must still be there, and may only have grown, with no other name opened for the old bytes. An overwrite
-        could be `cp -a`, which on a disk would leave the other names alone, or any other write, which would not.
-        """
-        names: dict[str, list[Path]] = {}
-        for path in dict.fromkeys([*self.vacated(), *(file.path for file in self.entries.values() if file.is_in_place())]):
-            if (version := attribute("lower" / path, LINKED)) and uses_of(path)["is_copied_up"]:
-                names.setdefault(version, []).append(path)
-        copies: dict[str | None, list[Entry]] = {}
-        for file in filter(Entry.is_copied_up_link, files):
-            copies.setdefault(file.origin, []).append(file)
-        for version, (path, *others) in names.items():
-            old, kept = ("lower" / path).lstat(), copies.get(version, [])
-            if len(kept) <= len(others):
-                refuse_link(path, "changed or renamed it, and then removed or replaced it")
-            if len({file.new.st_mode for file in kept}) > 1:
-                refuse_link(path, "gave its names different modes")
-            for file in kept:
-                if not file.begins_with(path):
-                    refuse_link(path, "overwrote it")
-                if file.new.st_size > old.st_size and uses_of(path)["names_opened"] > 1:
-                    refuse_link(path, "appended to it and opened another of its names")
+    @staticmethod
+    def check_links_agree(files: list[Entry], sources: dict[Path, Path]) -> None:
+        """The overlay makes a separate copy for each name of a file that has several."""
+        changed: dict[str | None, list[Entry]] = {}
+        for file in files:
+            has_source = file.is_copied_up() and (file.is_in_place() or file.path in sources)
+            if has_source and not file.is_unchanged_from(sources.get(file.path, file.path)):
+                changed.setdefault(file.origin, []).append(file)
+        for copies in changed.values():
+            if len(copies) > 1 and not all(file.has_bytes_of(sources.get(file.path, file.path)) for file in copies):
+                sys.exit(f"pactfs: the rule changed /{copies[0].path} by two of its hard links, so the job has changed nothing")
 
     def model_of(self, folder: Path) -> Any:
         """The folder that a new one was moved from, or else the one that it replaces."""
@@ -397,19 +372,6 @@ class Changes:
 
 def clash(path: Path) -> NoReturn:
     sys.exit(f"pactfs: somebody else changed /{path} while this rule ran, so the job has changed nothing")
-
-
-def uses_of(link: Path) -> Any:
-    """The worker's record of what this job has done with a hard-linked file."""
-    uses = attribute("lower" / link, USES + Path(os.environ["PACTFS_DATA"]).name)
-    return json.loads(uses or refuse_link(link, "changed or removed it on a worker older than pactfs 0.7.0 or Linux 5.15"))
-
-
-def refuse_link(path: Path, deed: str) -> NoReturn:
-    sys.exit(
-        f"pactfs: /{path} has other hard links, and the rule {deed}. What that would do to them cannot be told, so the job "
-        "has changed nothing. Write a new file and `mv` it into place, or list the rule in `localrules`"
-    )
 
 
 def take_after(model: Any, path: Path) -> None:

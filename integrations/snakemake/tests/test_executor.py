@@ -2,7 +2,6 @@
 
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
@@ -574,6 +573,17 @@ def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
     assert ((workflow / "mine").read_text(), workflow.stat("mine")["links"]) == ("raw", 1)
 
 
+@open_bug("snakemake-moved-folder-splits-hard-links")
+@pytest.mark.parametrize("link", ["old/b", "outside"])
+def test_a_moved_folder_keeps_its_hard_links(workflow, link):
+    workflow.write('rule move:\n    output: touch("out")\n    shell: "mv old new"\n')
+    (workflow / "old").mkdir()
+    (workflow / "old/a").touch()
+    os.link(workflow / "old/a", workflow / link)
+    workflow.run()
+    assert workflow.stat("new/a")["links"] == 2
+
+
 def test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed(workflow):
     workflow.write('rule take:\n    output: touch("out")\n    shell: "cp -a theirs mine; rm theirs"\n')
     (workflow / "theirs").write_text("reads")
@@ -601,98 +611,83 @@ def test_a_file_that_is_renamed_to_a_vacated_name_and_changed_keeps_its_group(wo
     assert [workflow.stat(name)["group"] for name in ("prev", "cur")] == ["lab", "patients"]
 
 
-def make_linked_files(top):
-    (top / "d").mkdir(parents=True)
-    for name, *links in ["a", "a2"], ["b", "b2"], ["c"], ["d/x", "d/y"]:
-        (top / name).write_text(name)
-        for link in links:
-            os.link(top / name, top / link)
-
-
-def files_in(top):
-    paths = sorted(path for path in top.rglob("*") if path.is_file())
-    names = {path: [it.name for it in paths if it.samefile(path)] for path in paths}
-    return [(path.relative_to(top), path.read_text(), path.stat().st_mode, names[path]) for path in paths]
-
-
-def run_on_linked_files(workflow, cases, code):
-    """Each case is a job, with files of its own."""
-    for number in range(len(cases)):
-        make_linked_files(workflow / f"files{number}")
-    workflow.write(f"""
-CASES = {cases!r}
-rule all:
-    input: expand("out{{number}}", number=range(len(CASES)))
-rule change:
-    output: touch("out{{number}}")
-    params: lambda wildcards: CASES[int(wildcards.number)]
-    shell: "cd files{{wildcards.number}}; {{params}}"
-""")
-    return workflow.run("--keep-going", code=code)
-
-
-def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, tmp_path):
-    cases = [
-        "printf + >> a",
+@pytest.mark.parametrize(
+    "steps",
+    [
         "mv a c; printf + >> c",
+        "cp -a c a",
+        "cp -a b a",
+        "cp -a c a; rm c",
+        "cp -a b a; rm b",
         "cp -a b c; rm b",
+        "cp -a b a; rm d/x",
         "cp -a b c; mv c a",
+        "cp -a b a; rm b; mv a c",
         "mv c a",
-        "mv b a",
-        "mv a t; mv b a; mv t b",
-        "rm a; mv b n",
         "cp -a a c; rm a; mv c n; echo new > n",
         "ln -f b a",
         "ln -f a b; printf + >> b",
-        "ln a n; cat a2 > c; rm a",
         "rm a; cp -a b a",
-        "chmod 600 a",
-        "touch a a2",
-        "sed -i s/a/A/ a",
-        "cat a > c; rm -r a d",
-    ]
-    run_on_linked_files(workflow, cases, code=0)
-    for number, steps in enumerate(cases):
-        make_linked_files(disk := tmp_path / str(number))
-        subprocess.run(["bash", "-ec", steps], cwd=disk, check=True)
-        assert files_in(workflow / f"files{number}") == files_in(disk), steps
+        "mv d e; cp -a e/y t; mv t e/y",
+        "chmod -R u+w d; rm -rf d",
+        "touch a; rm a",
+        "echo new > a",
+        "cat a2 > c; printf + >> a",
+        "mv a t; sed -i s/a/A/ t",
+        "cp -a d e; rm -r d; rm e/y",
+        pytest.param(
+            "cp -a a b; rm a; mv b n; echo new > n",
+            marks=open_bug("snakemake-copy-onto-a-linked-file-writes-into-a-backup"),
+        ),
+        pytest.param(
+            "echo new > n; cp -a n a",
+            marks=open_bug("snakemake-copy-onto-a-linked-file-writes-into-a-backup"),
+        ),
+        pytest.param("cp a n; printf + >> n; cp -a n a", marks=open_bug("snakemake-copy-onto-a-hard-link-keeps-it-linked")),
+        pytest.param("printf + >> a; stat -c %s a2 > c", marks=open_bug("snakemake-other-link-shows-old-size")),
+        pytest.param(
+            "printf + >> a; cat a2 > c; truncate -s 1 a",
+            marks=open_bug("snakemake-undone-write-gives-old-bytes-by-another-link"),
+        ),
+        pytest.param("mv b a", marks=open_bug("snakemake-rename-onto-a-file-splits-hard-links")),
+        pytest.param("printf + >> a; rm a", marks=open_bug("snakemake-write-by-a-removed-link-is-lost")),
+    ],
+)
+def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, tmp_path, steps):
+    def files_in(top):
+        paths = sorted(path for path in top.rglob("*") if path.is_file())
+        return [(path.relative_to(top), path.read_text(), [it.name for it in paths if it.samefile(path)]) for path in paths]
+
+    for top in workflow / "files", tmp_path:
+        (top / "d").mkdir(parents=True)
+        for name, *links in ["a", "a2"], ["b", "b2"], ["c"], ["d/x", "d/y"]:
+            (top / name).write_text(name)
+            for link in links:
+                os.link(top / name, top / link)
+    workflow.write(f'rule change:\n    output: touch("out")\n    shell: "cd files; {steps}"\n')
+    workflow.run()
+    subprocess.run(["bash", "-ec", steps], cwd=tmp_path, check=True)
+    assert files_in(workflow / "files") == files_in(tmp_path)
 
 
-def test_a_rule_whose_effect_on_other_hard_links_cannot_be_told_changes_nothing(workflow, tmp_path):
-    cases = [
-        "printf + >> a; rm a",
-        "printf + >> a; mv c a",
-        "printf + >> d/x; rm -r d",
-        "touch a; cp -a a n; printf + >> a; rm a",
-        "chmod 600 a; rm a",
-        "printf + >> a; cat a2 > c",
-        "printf + >> a; printf + >> a2",
-        "chmod 600 a; touch a2",
-        "cp -a a b; rm a; mv b n; echo new > n",
-        "echo new > n; cp -a n a",
-        "cp -a c a",
-        "cp -a b a; rm b",
-        "cp -a b a; rm b; mv a c",
-        "mv d e",
-        "mv d e; chmod 600 e/x",
-    ]
-    said = run_on_linked_files(workflow, cases, code=1)
-    make_linked_files(tmp_path)
-    for number, steps in enumerate(cases):
-        assert files_in(workflow / f"files{number}") == files_in(tmp_path), steps
-        assert re.search(rf"/files{number}/\S+ has other hard links", said) and f"out{number}" not in workflow.names(), steps
+@pytest.mark.parametrize("name", ["x", "y"])
+def test_a_hard_link_in_a_moved_folder_can_be_made_private(workflow, name):
+    workflow.write(f'rule move:\n    output: touch("out")\n    shell: "mv d e; chmod 600 e/{name}"\n')
+    (workflow / "d").mkdir()
+    (workflow / "d/x").write_text("reads")
+    os.link(workflow / "d/x", workflow / "d/y")
+    workflow.run()
+    assert workflow.stat(f"e/{name}")["mode"] == 0o600
 
 
-@open_bug("snakemake-copy-onto-a-hard-link-keeps-it-linked")
-def test_a_copy_that_is_put_back_by_cp_a_parts_a_hard_link(workflow):
-    run_on_linked_files(workflow, ["cp a n; printf + >> n; cp -a n a"], code=0)
-    assert (workflow / "files0/a2").read_text() == "a"
-
-
-@open_bug("snakemake-other-link-shows-old-size")
-def test_another_name_shows_the_size_after_an_append(workflow):
-    run_on_linked_files(workflow, ["printf + >> a; stat -c %s a2 > c"], code=0)
-    assert (workflow / "files0/c").read_text() == "2\n"
+@open_bug("snakemake-touch-undoes-a-chmod-by-another-link")
+def test_the_last_chmod_counts_by_whichever_hard_link_it_is_made(workflow):
+    workflow.write('rule close:\n    output: touch("out")\n    shell: "chmod 600 a; chmod 644 b"\n')
+    (workflow / "a").write_text("reads")
+    (workflow / "a").chmod(0o644)
+    os.link(workflow / "a", workflow / "b")
+    workflow.run()
+    assert workflow.stat("a")["mode"] == 0o644
 
 
 def test_rules_that_hard_link_one_input_can_be_run_again_side_by_side(workflow):

@@ -13,10 +13,8 @@
 //! | `shared_file` | a file that views share: whose an `open` is, and who fetches |
 //! | `table` | the nodes that the kernel knows, and the modes by which it keeps accounts apart |
 //! | `links` | where symbolic links lead |
-//! | `hard_links` | which names of hard-linked files a view has opened, and which an overlay has copied up |
 //! | `requests` | FUSE's requests |
 
-mod hard_links;
 mod links;
 mod requests;
 mod shared_file;

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 
-use super::hard_links::Use;
 use super::shared_file::SharedFile;
 use super::table::{NodeBody, ViewNodes};
 use super::view::SnapshotView;
@@ -172,28 +171,11 @@ impl Filesystem for DataRequests {
     }
 
     fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        let value = name.to_str().and_then(|name| self.table.lock().extended_attribute(number, name));
-        match value {
+        let attributes = self.table.lock().extended_attributes(number);
+        match attributes.into_iter().find(|(its_name, _)| name == *its_name) {
             None => reply.error(Errno::ENODATA),
-            Some(value) => reply_within(size, &value, reply),
+            Some((_, value)) => reply_within(size, &value, reply),
         }
-    }
-
-    fn ioctl(
-        &self,
-        _: &Request,
-        number: INodeNo,
-        _: FileHandle,
-        _: IoctlFlags,
-        command: u32,
-        _: &[u8],
-        _: u32,
-        reply: ReplyIoctl,
-    ) {
-        if command == nix::libc::FS_IOC_GETFLAGS as u32 {
-            self.table.lock().note_use(number, Use::CopiedUp);
-        }
-        reply.error(Errno::ENOTTY);
     }
 
     fn listxattr(&self, _: &Request, number: INodeNo, size: u32, reply: ReplyXattr) {
@@ -210,7 +192,6 @@ impl Filesystem for DataRequests {
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        self.table.lock().note_use(number, Use::Opened);
         match self
             .file(number)
             .and_then(|file| file.open(request.uid().ok_or(FuseError(Errno::EACCES))?, request.pid()))

@@ -15,7 +15,6 @@ use pactfs_types::FsPath;
 use pactfs_types::op::{Kind, Stat};
 use rustc_hash::FxHashMap;
 
-use super::hard_links::{HardLinkUses, Use};
 use super::shared_file::SharedFile;
 use super::view::{FoundPath, SnapshotView};
 use crate::attributes::{OwnerIds, ShownOwners, bare_folder};
@@ -62,7 +61,6 @@ pub struct ViewNodes {
     /// By their tops.
     own_nodes: FxHashMap<PathBuf, Vec<INodeNo>>,
     numbers_used: u64,
-    hard_links: HardLinkUses,
 }
 
 impl ViewNodes {
@@ -88,7 +86,6 @@ impl ViewNodes {
 
     pub fn remove_view(&mut self, view: &SnapshotView) {
         self.own_nodes.remove(&view.top).into_iter().flatten().for_each(|number| self.remove(number));
-        self.hard_links.remove_view(view);
     }
 
     /// Counts one more time that the kernel is told of what a view has found.
@@ -118,9 +115,6 @@ impl ViewNodes {
         };
         let number = self.numbers.get(&identity).copied().unwrap_or_else(|| self.new_number());
         let own_nodes = self.own_nodes.get_mut(&view.top).ok_or(FuseError::STALE)?;
-        if let NodeIdentity::Shared { version: Some(version), name: Some(name), .. } = &identity {
-            self.hard_links.note_lookup(view, version, name);
-        }
         let node = self.nodes.entry(number).or_insert_with(|| {
             own_nodes.extend(content.is_none().then_some(number));
             self.numbers.insert(identity.clone(), number);
@@ -179,30 +173,6 @@ impl ViewNodes {
             }
             Some((_, NodeBody::Folder(view, path))) if view.owns_all => vec![("user.pactfs.path", path.to_string())],
             _ => Vec::new(),
-        }
-    }
-
-    /// `user.pactfs.uses.TOP` tells what that view has done with a hard-linked file. It is not listed, so nothing copies it.
-    pub fn extended_attribute(&self, number: INodeNo, wanted: &str) -> Option<String> {
-        match (wanted.strip_prefix("user.pactfs.uses."), &self.nodes.get(&number)?.identity) {
-            (Some(top), NodeIdentity::Shared { owner, version: Some(version), name: Some(name), .. }) => {
-                self.hard_links.report(top, *owner, version, name)
-            }
-            _ => {
-                self.extended_attributes(number).into_iter().find_map(|(name, value)| (name == wanted).then_some(value))
-            }
-        }
-    }
-
-    pub fn note_use(&mut self, number: INodeNo, now: Use) {
-        match self.nodes.get(&number).map(|node| (&node.identity, &node.body)) {
-            Some((NodeIdentity::Shared { owner, version: Some(version), name: Some(name), .. }, _)) => {
-                self.hard_links.note_file(*owner, version, name, now);
-            }
-            Some((_, NodeBody::Folder(view, _))) if view.owns_all && now == Use::CopiedUp => {
-                self.hard_links.note_copied_folder(view);
-            }
-            _ => {}
         }
     }
 
