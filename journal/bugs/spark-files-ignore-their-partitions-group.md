@@ -4,7 +4,7 @@
 
 **Cause.** Files are made in one staging folder, and a rename keeps what they got there.
 
-**Fix.** Where a folder passes on something other than the staging folder does, the commit copies its files into place, which moves no bytes. Copying all would make every commit larger, and count twice towards a quota. Staging within each partition would leave litter there after a crash.
+**Fix.** Where a folder passes on something other than the staging folder does, the commit copies its files into place, which moves no bytes. Copying all would make every commit larger. Staging within each partition would leave litter there after a crash.
 
 **Cost.** One more `pactfs batch` and one `stat` for each folder. A copy never has fewer copies or less coding than its table's folder gave it.
 

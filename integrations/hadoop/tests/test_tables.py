@@ -345,3 +345,17 @@ def test_files_get_what_their_own_partition_passes_on(spark, cluster, table, mod
         [written] = attributes(f"day={day}/hour=0")
         (table / f"day={day}/hour=0/_model").touch()
         assert attributes(f"day={day}/hour=0") == {written} and group in (None, written[0])
+
+
+@one_catalog
+def test_an_append_to_a_partition_with_its_own_setting_counts_once_towards_a_quota(spark, cluster, table):
+    top = f"/{table.name}"
+    for command in ["mkdir", "-p"], ["chown", ":limited"], ["chmod", "2775"]:
+        cluster.run("pactfs", *command, top)
+    cluster.run("pactfs", "mkdir", f"{top}/day=1")
+    cluster.run("pactfs", "set-copies", "4", f"{top}/day=1")
+    cluster.run("pactfs", "quota", "set", "--group", "limited", "--bytes", "3500000")
+    rows = spark.range(0, 200_000, 1, 1).selectExpr("id", "rand(1) as noise", "1 as day")
+    rows.write.parquet(f"file://{table}", "append", ["day"])
+    [file] = cluster.json("ls", f"{top}/day=1")
+    assert (file["group"], file["copies"]) == ("limited", 4) and 2 * file["size"] > 3_500_000

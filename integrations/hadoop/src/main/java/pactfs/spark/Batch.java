@@ -58,6 +58,10 @@ final class Batch implements AutoCloseable {
       return new Request(Map.of("op", "create", "path", path), "exists");
     }
 
+    static Request remove(String path) {
+      return new Request(Map.of("op", "remove", "path", path));
+    }
+
     static Request removeIfPresent(String path) {
       return new Request(Map.of("op", "remove", "path", path, "recursive", true), "not_found");
     }

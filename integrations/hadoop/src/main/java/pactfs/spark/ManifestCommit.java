@@ -169,8 +169,13 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     for (Move move : moves) {
       String place = places.get(move.folder());
       String target = place + "/" + move.name();
-      // A copy moves no bytes and takes after its folder, but makes the transaction larger than a rename does.
-      requests.add(likeStaging.contains(place) ? Request.rename(move.staged(), target) : Request.copy(move.staged(), target));
+      if (likeStaging.contains(place)) {
+        requests.add(Request.rename(move.staged(), target));
+      } else {
+        // A copy moves no bytes and takes after its folder, but makes the transaction larger than a rename does.
+        // The original goes by name, since a quota gets back what a removed tree used only after the commit.
+        requests.addAll(List.of(Request.copy(move.staged(), target), Request.remove(move.staged())));
+      }
     }
     List<String> written = moves.stream().map(Move::partition).filter(Objects::nonNull).distinct().toList();
     Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
