@@ -22,13 +22,13 @@ The cache reads, and pactfs writes. A cache was already met as it is made, to re
 
 - Its files are local drafts beneath the same `Raw` as every other file, so they end by the same code.
 - Its transaction puts an overlay beneath the cache. That overrides the five calls on which all of `Backend`'s reading is built, and refuses changes.
-- A draft that moves leaves a symbolic link, so that its name serves until the process ends.
+- A draft stays at its name until it is uploaded or superseded. Then it leaves a symbolic link, so that its name serves until the process ends.
 
 The stack is still looked at to meet a cache, to guard its downloads, and to refuse the upload of one that was met too late.
 
 ## What it costs
 
 - A file that is open through a cache cannot be pickled, and one that is dropped unsaved is reported as `FileLost`, like any other.
-- A file that was written in a real transaction or through a checked cache keeps one local copy until the process ends. A process that is killed leaves its folder of drafts.
+- A file that was written in a real transaction or through a checked cache keeps one local copy until the process ends. A process that is killed, or that leaves by `os._exit` as a pool's workers do, leaves its folder of drafts.
 - In `simplecache`'s transaction each call resolves its path's links, at one `stat` for each name in it.
-- That transaction refuses writes if anything but caches and `DirFileSystem` lies between it and pactfs.
+- That transaction refuses writes if anything but caches and a plain `DirFileSystem` lies between it and pactfs.

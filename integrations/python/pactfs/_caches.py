@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import inspect
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -30,6 +31,7 @@ from ._overlay import Overlay
 def adopt(cache: Any) -> None:
     if isinstance(cache, WholeFileCacheFileSystem) and not isinstance(cache, FileCache):
         cache.__class__ = _subclass_of(cache.__class__)
+        _drafts.keep_temporary_folder(cache)
 
 
 @functools.cache
@@ -40,9 +42,18 @@ def _subclass_of(theirs: Any) -> Any:
     return type(theirs)(theirs.__name__, bases, {"_adopted_from": theirs, "__module__": theirs.__module__})
 
 
+def _only_adds_a_folder(filesystem: Any) -> bool:
+    """A subclass of `DirFileSystem` that overrides a method may store something else, so it is never stepped over."""
+    if not isinstance(filesystem, DirFileSystem):
+        return False
+    added = (kind for kind in type(filesystem).__mro__ if kind not in DirFileSystem.__mro__)
+    overridden = (name for kind in added for name in vars(kind) if not name.startswith("__"))
+    return not any(inspect.isroutine(getattr(DirFileSystem, name, None)) for name in overridden)
+
+
 def _beneath(filesystem: Any, path: str = "") -> tuple[Any, str]:
-    """The first filesystem that is neither a cache nor a `DirFileSystem`, and what it calls `path`."""
-    while isinstance(filesystem, (CachingFileSystem, DirFileSystem)):
+    """The first filesystem that is neither a cache nor a plain `DirFileSystem`, and what it calls `path`."""
+    while isinstance(filesystem, CachingFileSystem) or _only_adds_a_folder(filesystem):
         path = filesystem._join(path) if isinstance(filesystem, DirFileSystem) else path
         filesystem = filesystem.fs
     return filesystem, path
@@ -60,7 +71,12 @@ def _upload(cache: Any, files: list[Finished]) -> None:
     def store(filesystem: Any) -> None:
         for file in files:
             path = _beneath(cache, file.path)[1]
-            filesystem.put_file(file.local, path, mode="create" if file.is_exclusive else "overwrite")
+            options: dict[str, Any] = {"mode": "create"} if file.is_exclusive else {}
+            if isinstance(filesystem, Backend):
+                filesystem.put_file(file.local, path, **options)
+            else:
+                # The call that fsspec's own cache makes, and so the one that a wrapper expects.
+                filesystem.put([file.local], [path], **options)
 
     base = _beneath(cache)[0]
     try:
@@ -117,7 +133,10 @@ class _Transaction(fsspec.transaction.Transaction):
         cache._intrans = True
         if not self.overlay and isinstance(base := _beneath(cache)[0], Backend):
             self.writers, self._lock, self._usual = _io.Writers(), threading.RLock(), cache.fs
-            self.overlay = Overlay(base)
+            # For each path, the local names of its superseded drafts. The first is a link to the newest, and the
+            # others are links to the first.
+            self._superseded: dict[str, list[str]] = {}
+            self.overlay = Overlay(base, cache)
             cache.fs = _rebased(cache.fs, self.overlay)
 
     def keep(self, file: Finished) -> None:
@@ -125,13 +144,17 @@ class _Transaction(fsspec.transaction.Transaction):
             with self._lock:
                 if not (overlay := self.overlay):
                     raise errors._of("invalid", f"{file.path} is not saved, since its transaction has ended")
-                real = overlay.real_path(_beneath(self.fs, file.path)[1])
-                if not (older := overlay.waiting.get(real)):
-                    overlay.add(real, file.move(_drafts.new_name(self.fs.storage[-1], self.fs._mapper(file.path))))
-                elif file.is_exclusive:
+                path = _beneath(self.fs, file.path)[1]
+                if file.is_exclusive and overlay.exists(path):
                     raise errors._of("exists", f"{file.path} exists")
-                else:
-                    overlay.add(real, file.move(older.local)._replace(is_exclusive=older.is_exclusive))
+                older = overlay.waiting.get(real := overlay.real_path(path))
+                overlay.add(real, file._replace(is_exclusive=(older or file).is_exclusive))
+                if older:
+                    names = self._superseded.setdefault(real, [])
+                    names.append(older.local)
+                    _drafts.link(names[0], file.local)
+                    if len(names) > 1:
+                        _drafts.link(older.local, names[0])
                 _losses.note_unended(self)
         except BaseException:
             _drafts.remove(file.local)
@@ -155,6 +178,7 @@ class _Transaction(fsspec.transaction.Transaction):
         try:
             if commit:
                 self.writers.check_finished()
+                self._check_superseded_drafts()
                 whole, files = files, []
                 if whole:
                     _upload(cache, whole)
@@ -162,6 +186,12 @@ class _Transaction(fsspec.transaction.Transaction):
             self.writers.discard()
             for file in files:
                 _drafts.remove(file.local)
+
+    def _check_superseded_drafts(self) -> None:
+        for path, names in self._superseded.items():
+            if any(os.path.exists(name) and not os.path.islink(name) for name in names):
+                message = f"an earlier local file of {path} was replaced, so nothing is saved"
+                raise errors._of("invalid", f"{message}; use the name of the file that was closed last")
 
 
 def _own_transaction(cache: Any) -> _Transaction | None:
@@ -298,7 +328,7 @@ class SimpleCache(FileCache, SimpleCacheFileSystem):
 
     def _check_file(self, path: str) -> Any:
         base, its_path = _beneath(self, path)
-        if not isinstance(base, Overlay) or not (local := base.draft_of(its_path)):
+        if not isinstance(base, Overlay) or not (local := base.draft_to_read(its_path)):
             return super()._check_file(path)
         if self.compression:
             raise errors._of("invalid", f"this cache cannot decompress {path} before its transaction has committed")

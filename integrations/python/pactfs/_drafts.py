@@ -1,21 +1,21 @@
 """Files that are written through a cache of fsspec's. Each is a local file of its own, which ends by the rules of `_io`.
 
-Programs give a file's local name to other libraries, before its close and after. So a draft that moves leaves a link.
+Programs give a file's local name to other libraries, before its close and after. So a draft stays where it is
+until it has been uploaded or superseded, and then leaves a link.
 """
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import io
 import itertools
 import os
-import shutil
 import uuid
+import weakref
 from collections.abc import Callable
 from typing import IO, TYPE_CHECKING, Any, NamedTuple, cast
 
-from . import _io, errors
+from . import _io, _native, errors
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -28,7 +28,9 @@ _numbers = itertools.count()
 def private_name(storage: str, name: str) -> str:
     """A place in the cache's folder that no other process uses, and that goes when this one ends."""
     storage = os.path.abspath(storage)
-    folder = _folders.setdefault((os.getpid(), storage), os.path.join(storage, f"pactfs-drafts-{uuid.uuid4().hex}"))
+    fresh = os.path.join(storage, f"pactfs-drafts-{uuid.uuid4().hex}")
+    if (folder := _folders.setdefault((os.getpid(), storage), fresh)) == fresh:
+        _native.remove_at_exit(folder)
     os.makedirs(os.path.dirname(place := os.path.join(folder, name)), exist_ok=True)
     return place
 
@@ -37,11 +39,23 @@ def new_name(storage: str, name: str) -> str:
     return private_name(storage, f"{next(_numbers)}-{os.path.basename(name)}")
 
 
-@atexit.register
-def _remove_folders() -> None:
-    for (process, _), folder in _folders.copy().items():
-        if process == os.getpid():
-            shutil.rmtree(folder, ignore_errors=True)
+def keep_temporary_folder(cache: Any) -> None:
+    """fsspec would remove it, with its drafts, before the `atexit` handlers that may close those."""
+    for reference in weakref.getweakrefs(cache):
+        finalizer = getattr(reference, "__callback__", None) if isinstance(reference, weakref.ref) else None
+        if isinstance(finalizer, weakref.finalize) and (call := finalizer.peek()) and call[2] == (cache.storage[-1],):
+            finalizer.atexit = False
+            _native.remove_at_exit(os.path.abspath(cache.storage[-1]))
+
+
+def link(name: str, target: str) -> None:
+    """In one step, since another thread may be opening `name`."""
+    try:
+        os.symlink(os.path.abspath(target), fresh := os.path.join(os.path.dirname(name), f"link-{next(_numbers)}"))
+        os.replace(fresh, name)
+    except OSError:
+        # Not every disk has links.
+        remove(name)
 
 
 def remove(local: str) -> None:
@@ -56,12 +70,9 @@ class Finished(NamedTuple):
     local: str
     is_exclusive: bool
 
-    def move(self, target: str) -> Finished:
+    def move(self, target: str) -> None:
         os.replace(self.local, target)
-        # Not every disk has links.
-        with contextlib.suppress(OSError):
-            os.symlink(os.path.abspath(target), self.local)
-        return self._replace(local=target)
+        link(self.local, target)
 
 
 class Draft(_io.Raw):

@@ -39,13 +39,13 @@ def check_will_be_closed(path: str) -> None:
     raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; {advice}")
 
 
-def check_may_cache(path: str, is_joined: bool) -> None:
+def check_may_cache(path: str, is_joined: bool, exempt: object = None) -> None:
     """For a read in a transaction. Raises if a cache could give these bytes after that has failed."""
     for frame in _callers.frames():
         if frame.f_globals.get("__name__") != CachingFileSystem.__module__:
             continue
         cache = frame.f_locals.get("self")
-        if isinstance(cache, CachingFileSystem) and not cache.check_files:
+        if isinstance(cache, CachingFileSystem) and not cache.check_files and cache is not exempt:
             # A joined transaction outlasts the process, and so outlasts a temporary cache.
             if not (is_joined and cache.storage_options.get("cache_storage", "TMP") == "TMP"):
                 advice = "read it with no cache, or through filecache with check_files=True"

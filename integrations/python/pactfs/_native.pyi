@@ -3,11 +3,23 @@
 import builtins
 from typing import Literal, final
 
-__all__ = ["Client", "Files", "Jobs", "Transaction", "Writer", "exit_report", "note_ended", "note_unsaved", "take_losses"]
+__all__ = [
+    "Client",
+    "Files",
+    "Jobs",
+    "Transaction",
+    "Writer",
+    "exit_report",
+    "note_ended",
+    "note_unsaved",
+    "remove_at_exit",
+    "take_losses",
+]
 
 def note_unsaved(key: int, message: str) -> None: ...
 def note_ended(key: int, is_lost: bool) -> str | None: ...
 def exit_report() -> str: ...
+def remove_at_exit(folder: str) -> None: ...
 def take_losses() -> list[str]: ...
 
 @final

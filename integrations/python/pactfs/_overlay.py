@@ -10,7 +10,7 @@ import posixpath
 import uuid
 from typing import IO, Any, NoReturn
 
-from . import _wrappers, errors
+from . import _layers, _wrappers, errors
 from ._backend import Backend, _Refused
 from ._drafts import Finished
 from ._files import Files
@@ -20,17 +20,23 @@ class Overlay(Backend):
     cachable = False
     transaction_type = _Refused
 
-    def __init__(self, base: Backend) -> None:
+    def __init__(self, base: Backend, cache: object) -> None:
         super().__init__()
         self.base, self.client, self._has_ended = base, getattr(base, "client", None), False
-        # Both are by paths with no links in them.
+        self._cache = cache
+        # Both are by paths with no symbolic links in them. The files are in the order of their last closes.
         self.waiting: dict[str, Finished] = {}
         self._names_in: dict[str, set[str]] = {}
+        # For each stored file that has several names, the one by which it was last written.
+        self._last_names: dict[str, str] = {}
 
     def real_path(self, path: str) -> str:
         return self._files._real_path(self._strip_protocol(path))
 
     def add(self, real: str, file: Finished) -> None:
+        if inode := self._shared_inode(real):
+            self._last_names[inode] = real
+        self.waiting.pop(real, None)
         self.waiting[real] = file
         while real != "/":
             real, name = posixpath.split(real)
@@ -39,12 +45,28 @@ class Overlay(Backend):
     def end(self) -> list[Finished]:
         """Gives up its files. From then on it is just pactfs, for a program that has kept the cache's `fs`."""
         files = list(self.waiting.values())
-        self.waiting, self._names_in, self._has_ended = {}, {}, True
+        self.waiting, self._names_in, self._last_names, self._cache, self._has_ended = {}, {}, {}, None, True
         return files
 
     def draft_of(self, path: str) -> str | None:
-        file = self.waiting.get(self.real_path(path)) if self.waiting else None
-        return file.local if file else None
+        if not self.waiting:
+            return None
+        real = self.real_path(path)
+        if self._last_names and (inode := self._shared_inode(real)):
+            real = self._last_names.get(inode, real)
+        return file.local if (file := self.waiting.get(real)) else None
+
+    def draft_to_read(self, path: str) -> str | None:
+        if local := self.draft_of(path):
+            _layers.check_may_cache(path, is_joined=False, exempt=self._cache)
+        return local
+
+    def _shared_inode(self, real: str) -> str | None:
+        try:
+            found = self._files._basic_stat(real)
+            return self._files._resolve(real)[1] if found.kind == "file" and found.links > 1 else None
+        except (errors.NotFound, errors.NotADirectory):
+            return None
 
     @property
     def _files(self) -> Files:
@@ -77,7 +99,8 @@ class Overlay(Backend):
 
     def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         path = self._strip_protocol(path)
-        if (real := self.real_path(path)) in self.waiting:
+        real = self.real_path(path)
+        if self.draft_of(path):
             return [self.info(path) if detail else path]
         try:
             found = {info["name"]: info for info in super().ls(path, True, **options)}
@@ -85,6 +108,8 @@ class Overlay(Backend):
             if real not in self._names_in:
                 raise
             found = {}
+        if self._last_names:
+            found.update({name: self.info(name) for name, it in found.items() if it["type"] == "file"})
         for name in self._names_in.get(real, set()).copy():
             found[posixpath.join(path, name)] = self.info(posixpath.join(path, name))
         return [found[name] if detail else name for name in sorted(found)]
@@ -93,7 +118,7 @@ class Overlay(Backend):
         return uuid.uuid4().hex if self.draft_of(path) else super().ukey(path)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        if not (local := self.draft_of(path)):
+        if not (local := self.draft_to_read(path)):
             return super().cat_file(path, start, end)
         with open(local, "rb") as file:
             start, end, _step = slice(start, end).indices(os.fstat(file.fileno()).st_size)
@@ -101,7 +126,7 @@ class Overlay(Backend):
             return file.read(max(end - start, 0))
 
     def _open(self, path: str, mode: str = "rb", *more: Any, **options: Any) -> IO[Any]:
-        if mode == "rb" and (local := self.draft_of(path)):
+        if mode == "rb" and (local := self.draft_to_read(path)):
             return open(local, "rb")
         return super()._open(path, mode, *more, **options)
 

@@ -30,7 +30,7 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use super::unsaved::{exit_report, note_ended, note_unsaved, take_losses};
+    use super::unsaved::{exit_report, note_ended, note_unsaved, remove_at_exit, take_losses};
     #[pymodule_export]
     use super::{Client, Transaction, files::Files, jobs::Jobs, writer::Writer};
 

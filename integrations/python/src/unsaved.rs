@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_void};
 use std::io::Write;
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::PyMemoryError;
@@ -17,11 +18,13 @@ struct Unsaved {
     /// What to tell the user, by Python's `id` of the file.
     open: BTreeMap<usize, String>,
     lost: Vec<String>,
+    /// Local folders that hold such files.
+    folders: Vec<PathBuf>,
 }
 
 /// Until the exit it is called with the GIL, so no fork can catch the lock held. A child starts with nothing.
 fn unsaved() -> MutexGuard<'static, Unsaved> {
-    const NOTHING: Unsaved = Unsaved { process: 0, open: BTreeMap::new(), lost: Vec::new() };
+    const NOTHING: Unsaved = Unsaved { process: 0, open: BTreeMap::new(), lost: Vec::new(), folders: Vec::new() };
     static UNSAVED: Mutex<Unsaved> = Mutex::new(NOTHING);
     let mut unsaved = UNSAVED.lock().unwrap_or_else(PoisonError::into_inner);
     if unsaved.process != std::process::id() {
@@ -58,6 +61,12 @@ pub fn take_losses() -> Vec<String> {
     std::mem::take(&mut unsaved().lost)
 }
 
+/// Python's `atexit` would be too soon: a later handler may still close a file that is in there.
+#[pyfunction]
+pub fn remove_at_exit(folder: PathBuf) {
+    unsaved().folders.push(folder);
+}
+
 // A function of Python's `atexit` could set the status only by skipping the rest of them, which flush local files.
 // Unlike C's `atexit` and `Py_AtExit`, glibc's `on_exit` tells the status, so that a program's own failure keeps it.
 unsafe extern "C" {
@@ -66,13 +75,17 @@ unsafe extern "C" {
 }
 
 pub fn watch_exit() -> PyResult<()> {
-    match on_exit(fail_if_unsaved, std::ptr::null_mut()) {
+    match on_exit(finish, std::ptr::null_mut()) {
         0 => Ok(()),
         _ => Err(PyMemoryError::new_err("cannot register a function to run at exit")),
     }
 }
 
-extern "C" fn fail_if_unsaved(status: c_int, _: *mut c_void) {
+extern "C" fn finish(status: c_int, _: *mut c_void) {
+    let folders = std::mem::take(&mut unsaved().folders);
+    for folder in folders {
+        let _ = std::fs::remove_dir_all(folder);
+    }
     let report = exit_report();
     if status == 0 && !report.is_empty() {
         let _ = std::io::stderr().write_all(report.as_bytes());

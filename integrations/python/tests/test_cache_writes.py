@@ -1,6 +1,7 @@
 """A file that is written through a cache ends as any other does, and `simplecache`'s transaction reads its own files."""
 
 import contextlib
+import gzip
 import os
 import pickle
 import subprocess
@@ -14,6 +15,7 @@ import pandas
 import pytest
 from conftest import PATIENCE_S
 from fsspec.implementations.cached import SimpleCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
 
 from pactfs import errors
 
@@ -269,3 +271,110 @@ def test_a_cache_that_is_met_only_by_its_first_upload_refuses_that_one(client, s
     assert cache.cat("f") == b"old"
     cache.pipe("f", b"two")
     assert client.read(path) == cache.cat("f") == b"two"
+
+
+@pytest.mark.parametrize("is_temporary", [False, True])
+@pytest.mark.parametrize("ending", ["file.close()", "file.close(), cache.end_transaction()"])
+def test_a_handler_that_is_older_than_the_cache_can_save_a_file_at_exit(client, path, tmp_path, is_temporary, ending):
+    storage = "TMP" if is_temporary else tmp_path
+    script = f"""import atexit
+atexit.register(lambda: [{ending}])
+import fsspec, tempfile
+tempfile.tempdir = "{tmp_path}"
+cache = fsspec.filesystem("simplecache", target_protocol="pactfs", cache_storage="{storage}")
+{"cache.start_transaction()" * ("transaction" in ending)}
+file = cache.open("{path}", "w")
+file.write("new")"""
+    subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_S, check=True)
+    assert client.read(path) == b"new" and os.listdir(tmp_path) == []
+
+
+def replace(name, content):
+    Path(f"{name}.new").write_bytes(content)
+    os.replace(f"{name}.new", name)
+
+
+@pytest.mark.parametrize("rewrites", [0, 1, 50])
+def test_a_caches_transaction_commits_what_a_tool_has_put_in_place_of_a_closed_file(client, cache, path, rewrites):
+    names = []
+    with cache.transaction:
+        for _ in range(rewrites + 1):
+            with cache.open(path, "wb") as file:
+                names.append(file.name)
+        replace(names[-1], b"result")
+        assert cache.cat(path) == b"result"
+    assert {client.read(path), *(Path(name).read_bytes() for name in names)} == {b"result"}
+
+
+def test_it_fails_if_that_file_had_been_superseded(client, cache, path):
+    with pytest.raises(errors.Invalid, match="was replaced"), cache.transaction:
+        with cache.open(path, "wb") as file:
+            cache.pipe(path, b"")
+        cache.pipe(path, b"")
+        replace(file.name, b"result")
+    assert client.read(path) == b"old"
+
+
+def test_in_a_caches_transaction_the_last_write_by_any_hard_link_counts(client, cache, home, path):
+    client.link(path, other := f"{home}/g")
+    with cache.transaction:
+        for name, content in (path, b"1"), (other, b"22"), (path, b"last"):
+            cache.pipe(name, content)
+            assert cache.cat(path) == cache.cat(other) == content
+            assert [info["size"] for info in cache.ls(home)] == [len(content)] * 2
+    assert client.read(path) == client.read(other) == b"last"
+
+
+def test_mode_create_in_a_caches_transaction_raises_at_once_for_a_stored_file(client, cache, home, path):
+    with cache.transaction:
+        with pytest.raises(FileExistsError):
+            cache.pipe_file(path, b"default", mode="create")
+        cache.pipe_file(f"{home}/g", cache.cat(path), mode="create")
+    assert client.read(path) == client.read(f"{home}/g") == b"old"
+
+
+class Packing(DirFileSystem):
+    def put(self, sources, targets, **options):
+        for source, target in zip(sources, targets):
+            self.pipe_file(target, gzip.compress(Path(source).read_bytes()), **options)
+
+
+class Named(DirFileSystem):
+    protocol = "named"
+
+
+def test_a_wrappers_own_put_is_never_skipped(client, spec, home, path):
+    cache = fsspec.filesystem("simplecache", fs=Packing(home, spec))
+    assert cache.exists("f")
+    cache.pipe("f", b"plain")
+    with pytest.raises(FileExistsError):
+        cache.pipe_file("f", b"other", mode="create")
+    with pytest.raises(errors.Invalid, match="could not undo"), cache.transaction:
+        cache.pipe("f", b"other")
+    assert gzip.decompress(client.read(path)) == b"plain"
+
+
+def test_a_wrapper_that_overrides_no_method_takes_a_caches_transaction(client, spec, home, path):
+    cache = fsspec.filesystem("simplecache", fs=Named(home, spec))
+    assert cache.exists("f")
+    with cache.transaction:
+        cache.pipe("f", b"new")
+        assert client.read(path) == b"old"
+    assert client.read(path) == b"new"
+
+
+@KINDS
+@pytest.mark.parametrize("way", ["cat", "head"])
+def test_a_cache_above_keeps_nothing_of_an_aborted_transaction(cache, path, options, way):
+    read = getattr(fsspec.filesystem(fs=cache, skip_instance_cache=True, **options), way)
+    with pytest.raises(ZeroDivisionError if options.get("check_files") else errors.Invalid), cache.transaction:
+        cache.pipe(path, b"aborted")
+        assert read(path) == b"aborted"
+        1 / 0
+    assert read(path) == b"old"
+
+
+@pytest.mark.xfail(reason="cache-over-dirfs-refuses-its-first-write", raises=errors.Invalid, strict=True)
+def test_a_cache_that_is_given_a_ready_wrapper_takes_its_first_write(client, spec, home, path):
+    fsspec.filesystem("simplecache", fs=DirFileSystem(home, spec)).pipe("f", b"new")
+    assert client.read(path) == b"new"
