@@ -59,16 +59,24 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
 | [cache-close-after-commit-loses-the-rest](cache-close-after-commit-loses-the-rest.md) | A write after a cached file's `commit` was lost |
+| [cache-file-closed-at-exit-is-lost](cache-file-closed-at-exit-is-lost.md) | A cache's file that was closed at exit was lost |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
 | [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed |
 | [cache-keeps-older-download](cache-keeps-older-download.md) | A cache kept the older of two downloads |
 | [cache-late-download-undoes-write](cache-late-download-undoes-write.md) | A late download into a cache undid a write |
+| [cache-log-closed-by-logging-is-lost-in-silence](cache-log-closed-by-logging-is-lost-in-silence.md) | A log that was written through a cache was lost in silence |
 | [cache-loses-overlapping-append](cache-loses-overlapping-append.md) | Of two overlapping appends through a cache, one was lost |
 | [cache-open-files-append-empties-file](cache-open-files-append-empties-file.md) | An append by `open_files` through a cache replaced the file |
+| [cache-over-a-cache-keeps-an-aborted-write](cache-over-a-cache-keeps-an-aborted-write.md) | A cache above a cache kept an aborted write |
+| [cache-over-dirfs-refuses-its-first-write](cache-over-dirfs-refuses-its-first-write.md) | A cache that is given a ready `DirFileSystem` refuses its first write (open) |
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
+| [cache-skips-the-put-of-a-dirfs-subclass](cache-skips-the-put-of-a-dirfs-subclass.md) | A cache skipped the `put` of a subclass of `DirFileSystem` |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
 | [cache-takes-an-error-for-a-missing-file](cache-takes-an-error-for-a-missing-file.md) | A cache's `exists` took an error for a missing file |
+| [cache-transaction-commits-a-replaced-draft-empty](cache-transaction-commits-a-replaced-draft-empty.md) | A cache's transaction committed a replaced draft empty |
+| [cache-transaction-create-misses-an-existing-file](cache-transaction-create-misses-an-existing-file.md) | In a cache's transaction, `create` missed a stored file |
+| [cache-transaction-keeps-the-earlier-write-by-a-hard-link](cache-transaction-keeps-the-earlier-write-by-a-hard-link.md) | A cache's transaction kept the earlier write by a hard link |
 | [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
 | [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saved half a file |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
@@ -778,19 +786,22 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
 | [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs (open) |
 | [snakemake-copy-onto-a-hard-link-keeps-it-linked](snakemake-copy-onto-a-hard-link-keeps-it-linked.md) | A Snakemake rule's `cp -a` onto a hard link can leave it linked (open) |
-| [snakemake-copy-onto-a-linked-file-writes-into-a-backup](snakemake-copy-onto-a-linked-file-writes-into-a-backup.md) | A Snakemake rule's copy onto a hard link overwrote a backup |
+| [snakemake-copy-onto-a-linked-file-writes-into-a-backup](snakemake-copy-onto-a-linked-file-writes-into-a-backup.md) | A Snakemake rule's copy onto a hard link overwrites a backup (open) |
 | [snakemake-cp-a-overwrites-a-hard-linked-backup](snakemake-cp-a-overwrites-a-hard-linked-backup.md) | A Snakemake rule's `cp -a` overwrote a hard-linked backup |
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
+| [snakemake-job-is-refused-for-anothers-use-of-a-link](snakemake-job-is-refused-for-anothers-use-of-a-link.md) | A Snakemake job was refused for another's use of a hard link |
 | [snakemake-moved-folder-loses-a-chmod](snakemake-moved-folder-loses-a-chmod.md) | A Snakemake rule's `chmod` in a moved folder was lost |
-| [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder split its hard links |
+| [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
 | [snakemake-other-link-shows-old-size](snakemake-other-link-shows-old-size.md) | In a Snakemake rule, a file's other hard link shows its old size and mode (open) |
-| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file split hard links |
+| [snakemake-refuses-sound-rules-on-hard-links](snakemake-refuses-sound-rules-on-hard-links.md) | Snakemake refused sound rules on hard links |
+| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links (open) |
 | [snakemake-renamed-copy-writes-into-the-backup](snakemake-renamed-copy-writes-into-the-backup.md) | A Snakemake rule's renamed copy overwrote a hard-linked backup |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
-| [snakemake-touch-undoes-a-chmod-by-another-link](snakemake-touch-undoes-a-chmod-by-another-link.md) | A Snakemake rule's `touch` undid its `chmod` by another hard link |
-| [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removed was lost |
+| [snakemake-touch-undoes-a-chmod-by-another-link](snakemake-touch-undoes-a-chmod-by-another-link.md) | A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link (open) |
+| [snakemake-undone-write-gives-old-bytes-by-another-link](snakemake-undone-write-gives-old-bytes-by-another-link.md) | A Snakemake rule that writes a file and puts it back reads old bytes by another link (open) |
+| [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
 | [snapshot-refuses-file-that-lost-a-link](snapshot-refuses-file-that-lost-a-link.md) | A snapshot refused colleagues a file that had lost a second link |
@@ -805,6 +816,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [sound-resume-is-refused-or-stale](sound-resume-is-refused-or-stale.md) | A sound resume is refused, or its job is stale at once (open) |
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
+| [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |

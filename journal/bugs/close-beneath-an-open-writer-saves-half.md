@@ -6,7 +6,7 @@
 
 **Fix.** [A search for such writers](file-published-beneath-open-writer.md) was [withdrawn](../python-without-guesses.md).
 
-**Why no rule can decide it.** One program closes its file beneath an open `GzipFile`. Another copies a gzip file that is cut short, in the same pieces. Up to the `close` they make the same calls with the same bytes, and the second must be saved before its `close` returns. They differ only in an object that refers to the file, which takes a scan of the heap or a patch of each writer to find. The writer's own later `close` does raise.
+**Left to try.** An independent test refuted the claim that only a scan of the heap or a patch can find the writer: the frame that calls `write` has it as `self`. In its prototype a weak reference told open from closed for gzip, bz2, xz, zip and `ParquetWriter`, and passed a copy of a cut gzip file. It misses a writer that has written nothing yet, or that writes through another buffer. It also needs a `write` in Python, and ours goes straight into C so that an interrupt cannot lose text. Not built. The writer's own later `close` does raise.
 
 **Test.** `test_a_close_beneath_an_open_compressor_publishes_nothing`, which is expected to fail.
 

@@ -6,9 +6,11 @@
 
 **Fix.** A failure marks each item that waits or runs in a `ThreadPoolExecutor`, and each other thread that was started during the block. Their changes by URL are refused, and such an item cannot join a retry. A look at the queue is not enough, since an item can be on its way to an idle thread. So idle threads are given a barrier, and then looked at.
 
-**Still open** for other queues to older threads, and for pools of processes. Only refusing all their later writes would do, and `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work` shows a sound program that needs those. `txn.filesystem()` does not have the fault.
+**Still open** for other queues to older threads, and for pools of processes. Refusing all their later writes would do, but `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work` shows a sound program that needs those. `txn.filesystem()` does not have the fault.
 
-**Why no rule can decide it.** Put an item on a plain `queue.Queue` within the block, or just after it has failed, and let an older thread take it later. That thread's state and calls are the same in both cases. The first write must be refused and the second saved. Only the queue's contents at the failure differ, and finding every queue takes a scan of the heap.
+**Left to try.** `multiprocessing.pool.ThreadPool`, which the open test uses, keeps its pending work in `pool._cache`, as the executor does in its queue. It could be marked in the same way, and so perhaps could pools of processes. An independent test pointed out that the next argument covers neither.
+
+**Why no rule can decide it for every queue.** Put an item on a plain `queue.Queue` within the block, or just after it has failed, and let an older thread take it later. That thread's state and calls are the same in both cases. The first write must be refused and the second saved. Only the queue's contents at the failure differ, and finding every queue takes a scan of the heap.
 
 **Cost.** Unrelated work that was queued at the failure is refused too, unless it has `join=False` or a transaction of its own. The fix uses private names of `concurrent.futures`.
 

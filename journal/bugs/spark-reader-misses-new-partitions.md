@@ -8,7 +8,9 @@
 
 **Still open** where the folder is written by its path, so that nobody tells the catalog. Reading every folder on the disk would bring back partitions that were dropped from the catalog on purpose, and pactfs holds the same in both cases.
 
-**Why no rule can decide it.** Write by path, and query: the new partition should count. Or write the same, run `REPAIR TABLE`, drop that partition from the external table, and query: it must not. The folders and the catalog are then the same in both cases, and so is any notice that the commit left, since the catalog may be changed by programs that do not have our jar.
+**Why no rule can answer both cases.** Write by path, and query: the new partition should count. Or write the same, run `REPAIR TABLE`, drop that partition from the external table, and query: it must not. The folders and the catalog are then the same in both cases, and so is any notice that the commit left, since the catalog may be changed by programs that do not have our jar.
+
+**Left to try.** An independent test pointed out that the answer need not be wrong. A commit by path that adds to old partitions and makes new ones can leave a notice, and a query can fail while the catalog lacks those. That would refuse queries after a deliberate `DROP`, until the notice is removed.
 
 **Cost.** A query lists its catalog twice. If a driver is killed between the two steps, queries fail after a minute, until the table is repaired.
 

@@ -6,9 +6,9 @@
 
 **Fix.** For `multiprocessing`, its `Finalize` now makes such a child exit 1. That alone does nothing for a pool, which ignores its workers' status, or kills them. So a child also logs each loss in an unlisted file of its parent's, whose next change or exit fails.
 
-**Still open** for a program's own `os._exit`, and for a pool whose parent has not imported pactfs, since no code of ours runs there. Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned. Ending the worker at once makes `Pool.map` hang. Under `pactfs run` the command fails.
+**Still open** for a program's own `os._exit`, and for a pool whose parent has not imported pactfs. Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned. Ending the worker at once makes `Pool.map` hang. Under `pactfs run` the command fails.
 
-**Why no rule can decide it.** Until `os._exit` the program may yet close the file, so nothing may be refused. That call runs no handler and raises no audit event, and no other process can change its status. Only a patch of `os._exit` would see it.
+**Left to try.** An independent test refuted the claim that no fix is possible. With `os._exit` wrapped to run the existing check, the status is 1. That patches CPython for the whole process, which we have chosen not to do. For a pool whose parent lacks pactfs, the worker's finalizer can set a profile hook that raises, and the parent's `get` then fails. That was shown only with a stand-in class of file, and is fragile.
 
 **Cost.** One descriptor for each process, and one `fstat` for each change.
 

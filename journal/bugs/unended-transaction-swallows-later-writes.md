@@ -10,7 +10,7 @@
 
 **Found by.** Reading, while its family was mended.
 
-**An independent review** upheld this.
+**Two independent reviews** upheld this for the write. The second did not for the silence, which exiting 1 would end. That is left to try.
 
 **Why no rule can decide it.** Take `start_transaction(); try: a() except: pass; write()`. One program goes on to `end_transaction()`, and the write must wait for that. The other ends there, and the write should have committed. Nothing differs before the write returns.
 
