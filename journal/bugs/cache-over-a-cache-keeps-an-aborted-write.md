@@ -4,7 +4,7 @@
 
 **Cause.** Reads of drafts skipped the check that other reads in a transaction have.
 
-**Fix.** They have it too, so an unchecked cache above is refused that file until the transaction ends.
+**Fix.** They have it too, so an unchecked cache above is refused that file until the transaction ends. A checked one gets a key that is made from the draft. That used to be random, on which fsspec 2024.12 recursed for ever.
 
 **Test.** `test_a_cache_above_keeps_nothing_of_an_aborted_transaction`.
 

@@ -203,7 +203,10 @@ class Backend(AbstractFileSystem):
 
     def ukey(self, path: str) -> str:
         """Equal only for equal bytes, so `filecache` with `check_files=True` never gives old or aborted ones."""
-        return _layers.key_for_cache(self._strip_protocol(path), self._files._version)
+        return _layers.key_for_cache(self._strip_protocol(path), self._version_of)
+
+    def _version_of(self, path: str) -> str:
+        return self._files._version(path)
 
     def get_mapper(
         self, root: str = "", check: bool = False, create: bool = False, missing_exceptions: Any = None
@@ -345,7 +348,7 @@ class Backend(AbstractFileSystem):
         **options: Any,
     ) -> None:
         sources, targets = places(self, rpath, Local(), lpath, recursive, maxdepth)
-        _layers.note_download(map(self._strip_protocol, sources), self._files._version)
+        _layers.note_download(map(self._strip_protocol, sources), self._version_of)
         super().get(sources, targets, callback=callback, **options)
 
     def get_file(self, rpath: str, lpath: Any = None, *args: Any, **options: Any) -> None:

@@ -5,9 +5,9 @@ All of `Backend`'s reading is built on the calls that are overridden here, so no
 
 from __future__ import annotations
 
+import hashlib
 import os
 import posixpath
-import uuid
 from typing import IO, Any, NoReturn
 
 from . import _layers, _wrappers, errors
@@ -114,8 +114,15 @@ class Overlay(Backend):
             found[posixpath.join(path, name)] = self.info(posixpath.join(path, name))
         return [found[name] if detail else name for name in sorted(found)]
 
-    def ukey(self, path: str) -> str:
-        return uuid.uuid4().hex if self.draft_of(path) else super().ukey(path)
+    def _version_of(self, path: str) -> str:
+        if not (local := self.draft_of(path)):
+            return super()._version_of(path)
+        # A tool may still change it by its name, twice within one tick of the clock.
+        with open(local, "rb") as file:
+            key = hashlib.sha256(repr((local, os.fstat(file.fileno()).st_ctime_ns)).encode())
+            while data := file.read(self.blocksize):
+                key.update(data)
+        return key.hexdigest()
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         if not (local := self.draft_to_read(path)):

@@ -286,7 +286,7 @@ cache = fsspec.filesystem("simplecache", target_protocol="pactfs", cache_storage
 file = cache.open("{path}", "w")
 file.write("new")"""
     subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_S, check=True)
-    assert client.read(path) == b"new" and os.listdir(tmp_path) == []
+    assert client.read(path) == b"new" and not list(tmp_path.glob("*" if is_temporary else "pactfs-drafts-*"))
 
 
 def replace(name, content):
