@@ -756,7 +756,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [service-discards-a-killed-afreshs-draft](service-discards-a-killed-afreshs-draft.md) | The service discards what a killed `--afresh` had sent (open) |
 | [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
-| [shedding-fills-the-namenodes](shedding-fills-the-namenodes.md) | Shedding a snapshot can fill small namenodes to the last byte (open) |
+| [shedding-fills-the-namenodes](shedding-fills-the-namenodes.md) | Shedding a snapshot can fill small namenodes to the last byte |
 | [shedding-overrates-rows-with-similar-names](shedding-overrates-rows-with-similar-names.md) | A snapshot was shed for rows that compress to little |
 | [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
 | [shipped-folder-loses-empty-folders-and-names](shipped-folder-loses-empty-folders-and-names.md) | A shipped folder lost its empty folders, and some names |

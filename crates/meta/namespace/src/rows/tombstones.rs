@@ -44,7 +44,7 @@ pub(crate) struct Tombstone {
     pub loss: Loss,
     /// The file has lost one of several names. Where others keep theirs must not stop its owner from restoring it.
     pub is_left_to_owner: bool,
-    /// Its row, once it has been taken apart.
+    /// Its row, once it has been taken apart. Only rights are read from it, so a link's target is left out.
     pub remains: Option<Inode>,
 }
 

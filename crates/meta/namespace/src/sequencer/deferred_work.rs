@@ -88,7 +88,7 @@ impl Draft {
     }
 
     /// Takes removed trees and files apart, and carries changes of copies to blocks. It deals with about `budget`
-    /// inodes, names, extents and KiB of notes and extended attributes.
+    /// inodes, names, extents and KiB of large rows, such as notes, extended attributes and links' targets.
     pub fn do_deferred_work(&mut self, mut budget: usize) {
         while budget > 0 && self.has_deferred_work() {
             let key = work_key(self.counters.work_done);
@@ -215,16 +215,17 @@ impl Draft {
         let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
         extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
         self.settle(references);
-        let attached_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
-        (extents.len() + attached_kib, resume.map(|offset| DeferredWork::DismantleFile { file, offset }))
+        let row_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
+        (extents.len() + row_kib, resume.map(|offset| DeferredWork::DismantleFile { file, offset }))
     }
 
-    /// Returns how many KiB its note and extended attributes had.
+    /// Returns how many KiB its rows had.
     fn remove_inode(&mut self, inode: InodeId) -> usize {
         self.seal_tombstone(inode);
-        self.remove(Inode::key(inode));
         let mut kib = 0;
-        for key in [size_key(inode), InodeActivity::key(inode)].into_iter().chain(attachment_keys(inode)) {
+        for key in
+            [Inode::key(inode), size_key(inode), InodeActivity::key(inode)].into_iter().chain(attachment_keys(inode))
+        {
             if let Some(row) = self.view().row(&key) {
                 kib += row.value.len() >> 10;
                 self.remove(key);

@@ -48,7 +48,8 @@ impl Draft {
     pub(crate) fn seal_tombstone(&mut self, id: InodeId) {
         let Some(tombstone) = self.view().tombstone(id) else { return };
         if self.is_shown(id, self.position()) {
-            self.set(Tombstone::key(id), &Tombstone { remains: self.view().get(&Inode::key(id)), ..tombstone });
+            let remains = self.view().get(&Inode::key(id)).map(|inode| Inode { target: None, ..inode });
+            self.set(Tombstone::key(id), &Tombstone { remains, ..tombstone });
         } else {
             self.remove(Tombstone::key(id));
         }
@@ -59,7 +60,15 @@ impl Draft {
         after: Option<(InodeId, InodeId)>,
         budget: usize,
     ) -> (usize, Option<DeferredWork>) {
-        let tombstones: Vec<_> = self.view().rows(Key::new(Table::Tombstone).all_after(after)).take(budget).collect();
+        // Removing one takes room in proportion to its size, for as long as a later snapshot keeps its old version.
+        let (mut tombstones, mut spent) = (Vec::new(), 0);
+        for (key, row) in self.view().rows(Key::new(Table::Tombstone).all_after(after)) {
+            spent += 1 + (row.value.len() >> 10);
+            tombstones.push((key, row));
+            if spent >= budget {
+                break;
+            }
+        }
         for (key, row) in &tombstones {
             let id = key.parts().take();
             // What is in a removed folder gets its fate from the folder's.
@@ -68,7 +77,7 @@ impl Draft {
                 self.remove(key.clone());
             }
         }
-        let after = tombstones.get(budget - 1).map(|(last, _)| last.parts().take());
+        let after = tombstones.last().filter(|_| spent >= budget).map(|(last, _)| last.parts().take());
         if after.is_none() {
             self.named_snapshots.sweep = match self.named_snapshots.sweep {
                 TombstoneSweep::MustRunAgain | TombstoneSweep::Unknown => TombstoneSweep::Running,
@@ -76,7 +85,7 @@ impl Draft {
             };
         }
         let goes_on = after.is_some() || self.named_snapshots.sweep == TombstoneSweep::Running;
-        (tombstones.len(), goes_on.then_some(DeferredWork::ForgetTombstones { after }))
+        (spent, goes_on.then_some(DeferredWork::ForgetTombstones { after }))
     }
 
     /// Whether a snapshot from before `until` shows an inode that lived that long. If any does, the last one does.

@@ -155,3 +155,55 @@ fn fates_are_forgotten_though_a_failover_follows_a_deletion_during_their_sweep()
     script.play("now unsnapshot two").fs.fail_over();
     assert_eq!(script.tidy().fs.view().rows(Key::new(Table::Tombstone).all()).count(), 0);
 }
+
+/// The snapshot `s` shows 20 links of 4,000 bytes, whose folder has been removed but is not yet taken apart.
+fn with_long_links_removed() -> Script {
+    let mut script = Script::new();
+    let fs = &mut script.play("now mkdir /d").fs;
+    let mut txn = fs.begin("admin");
+    for n in 0..20 {
+        txn.run(&[Op::Symlink { target: "x/".repeat(2000), path: format!("/d/{n}").parse().unwrap() }]).unwrap();
+    }
+    fs.commit(&txn).unwrap();
+    fs.decide_all();
+    script.play("now snapshot s \n now rm-r /d");
+    script
+}
+
+fn rounds_of_upkeep(script: &mut Script, budget: usize) -> usize {
+    let mut rounds = 0;
+    while script.fs.draft().has_deferred_work() {
+        script.fs.draft().do_deferred_work(budget);
+        script.fs.decide_all();
+        rounds += 1;
+    }
+    rounds
+}
+
+#[test]
+fn a_tombstone_holds_no_copy_of_a_links_target() {
+    let mut script = with_long_links_removed();
+    let tombstones = script.tidy().fs.view().rows(Key::new(Table::Tombstone).all());
+    let sizes = Vec::from_iter(tombstones.map(|(_, row)| row.value.len()));
+    assert!(sizes.len() == 21 && sizes.iter().all(|&bytes| bytes < 200), "{sizes:?}");
+}
+
+#[test]
+fn taking_a_tree_apart_counts_each_kib_of_a_links_target_as_a_row() {
+    let mut script = with_long_links_removed();
+    script.fs.draft().do_deferred_work(21);
+    let rounds = rounds_of_upkeep(&mut script, 4);
+    assert!(rounds >= 20, "{rounds} rounds took 20 links of 4,000 bytes");
+}
+
+/// Release 0.6.0 stored such tombstones for long links.
+#[test]
+fn forgetting_tombstones_counts_each_kib_of_them_as_a_row() {
+    let mut script = with_long_links_removed();
+    let keys = Vec::from_iter(script.tidy().fs.view().rows(Key::new(Table::Tombstone).all()).map(|(key, _)| key));
+    keys.into_iter().for_each(|key| script.fs.draft().set(key, &[1u8; 4000][..]));
+    script.fs.decide_all();
+    let rounds = rounds_of_upkeep(script.play("now unsnapshot s"), 4);
+    assert!(rounds >= 21, "{rounds} rounds took 21 tombstones of 4,000 bytes");
+    assert_eq!(script.fs.view().rows(Key::new(Table::Tombstone).all()).count(), 0);
+}
