@@ -261,7 +261,7 @@ fn no_point_lacks_packs_for_another_disk_having_been_mounted_for_a_while() {
             pactfs backup create disk/vault 2> said & creating=$!; trap 'kill $creating || true' EXIT
             until grep -qs 'No space' said; do sleep 0.1; done
             mount --bind other disk/vault
-            until grep -q 'another target' said || find other -size +8M ! -name '*#*' | grep .; do sleep 0.02; done
+            until ! kill -0 $creating || find other -size +8M ! -name '*#*' | grep .; do sleep 0.02; done
             umount --lazy disk/vault; mount -o remount,size=400m disk
             wait $creating || pactfs backup create disk/vault; pactfs backup verify disk/vault"#
         ));
