@@ -886,6 +886,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tight-namenode-stays-out](tight-namenode-stays-out.md) | Large commits fill a namenode that has little room, and it stays out |
 | [tight-namenode-takes-needless-checkpoints](tight-namenode-takes-needless-checkpoints.md) | A namenode on a tight disk took a checkpoint for a backlog that it had room for |
 | [tight-namenode-waits-for-timed-flushes](tight-namenode-waits-for-timed-flushes.md) | A namenode on a tight disk caught up more slowly than the others committed |
+| [tightened-root-refuses-every-restore](tightened-root-refuses-every-restore.md) | A root that had lost its sticky bit barred every restore |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
 | [transactions-writes-have-early-times](transactions-writes-have-early-times.md) | What a mounted transaction writes has times from before its commit (open) |
@@ -942,6 +943,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [why-discloses-replaced-input](why-discloses-replaced-input.md) | `why` disclosed a line of a private input |
 | [why-names-overwritten-job](why-names-overwritten-job.md) | `why` named a job whose bytes another job had replaced |
 | [wide-flood-hides-its-users-own-read](wide-flood-hides-its-users-own-read.md) | A user can push the line of his own read out of the audit log (open) |
+| [wide-root-is-too-large-to-restore](wide-root-is-too-large-to-restore.md) | A point with very many names in `/` cannot be restored to `/` (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
 | [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | After a failover, a worker could keep an ended job's transactions open |

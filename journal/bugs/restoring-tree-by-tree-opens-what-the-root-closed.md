@@ -4,7 +4,7 @@
 
 **Cause.** The root was compared only in a restore to `/`, and only for reading and searching.
 
-**Fix.** A tree that comes back under its own name has each existing folder above it compared with the saved one, unless it is that very folder. The root always is. If it is empty and too open, it gets the saved attributes, as a missing folder does.
+**Fix.** A tree that comes back under its own name has each existing folder above it compared with the saved one, unless it is that very folder. [The root is known by a folder below it](tightened-root-refuses-every-restore.md). If it is empty and too open, it gets the saved attributes, as a missing folder does.
 The right to write and the sticky bit are compared too.
 
 **Cost.** Such a restore is refused until the folder is closed, as the message says, or is given a new name.

@@ -180,14 +180,20 @@ async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<Sav
 /// An empty root counts as missing if it is too open. It fails if any other that stands in for one is.
 /// Returns whether it changed anything.
 async fn make_parents(client: &Client, target: &Target, point: &Point, path: &FsPath) -> Result<bool> {
-    let (mut missing, mut of_root) = (Vec::new(), Vec::new());
+    let (mut missing, mut of_root, mut is_saved_filesystem) = (Vec::new(), Vec::new(), false);
     for folder in std::iter::successors(path.parent(), FsPath::parent) {
         let SavedName { stat, xattrs } = saved_name(target, point, &folder).await?;
         if client.exists(&folder).await? {
             if folder.is_root() && admits_more_than(client, &folder, &stat).await? && is_root_empty(client).await? {
                 of_root.extend(set_xattrs(&folder, xattrs).chain([set_attributes(folder.clone(), stat)]));
-            } else if folder.is_root() || client.stat(&folder).await?.inode != stat.inode {
-                // Any other is the very folder that was saved, so its owner has chosen whatever has changed.
+                continue;
+            }
+            // If it is the very folder that was saved, its owner has chosen whatever has changed. All roots have one inode, so
+            // only a folder below can tell that of the root.
+            let is_saved =
+                if folder.is_root() { is_saved_filesystem } else { client.stat(&folder).await?.inode == stat.inode };
+            is_saved_filesystem |= is_saved;
+            if !is_saved {
                 check_admits_no_more(client, &folder, &folder, &stat).await?;
             }
             continue;
@@ -230,9 +236,14 @@ fn folder_quotas(point: &Point, is_wanted: impl Fn(&FsPath) -> bool) -> Result<V
 /// The names in a folder. It leaps over what is below each.
 async fn children(target: &Target, point: &Point, folder: &[u8]) -> Result<Vec<String>> {
     let (mut rest, mut names) = (name_and_spans(folder).end..tree_at(folder).end, Vec::new());
-    while let Some((key, _)) = point.tables.names.scan(target, rest.clone()).await?.try_next().await? {
-        names.push(path_in(&key[folder.len()..])?);
-        rest.start = tree_at(&key).end;
+    let mut rows = point.tables.names.scan(target, rest.clone()).await?;
+    while let Some((key, _)) = rows.try_next().await? {
+        if rest.contains(&key) {
+            names.push(path_in(&key[folder.len()..])?);
+            rest.start = tree_at(&key).end;
+        } else {
+            rows = point.tables.names.scan(target, rest.clone()).await?;
+        }
     }
     Ok(names)
 }

@@ -26,7 +26,9 @@ pub async fn is_root_empty(client: &Client) -> Result<bool> {
 }
 
 pub async fn check_admits_no_more(client: &Client, folder: &FsPath, from: &FsPath, saved: &SavedStat) -> Result<()> {
-    let SavedStat { owner, group, mode, .. } = saved;
+    let SavedStat { owner, group, .. } = saved;
+    // The advice gives nobody a bit that the folder lacks now.
+    let mode = saved.mode & (client.stat(folder).await?.mode | !0o777);
     ensure!(
         !admits_more_than(client, folder, saved).await?,
         "{folder} lets in users whom the point's {from} kept out. Restore to a new name, or first run \

@@ -265,6 +265,18 @@ fn a_tree_is_restored_below_no_folder_that_is_more_open_than_it_was() {
 }
 
 #[test]
+fn a_root_that_has_been_tightened_bars_no_restore_into_a_saved_folder() {
+    let cluster = Cluster::new();
+    cluster.sh(
+        "echo x | pactfs put - /home/f; echo y | pactfs put - /top; pactfs chmod 1777 /; pactfs backup create vault
+        pactfs rm /home/f /top; pactfs chmod 775 /; pactfs backup restore vault /home/f",
+    );
+    assert_eq!(cluster.sh("pactfs cat /home/f"), "x\n");
+    cluster.try_sh("pactfs backup restore vault /top").failed(1, "pactfs chmod 1775 /");
+    assert_eq!(cluster.sh("pactfs chmod 1775 /; pactfs backup restore vault /top > /dev/null; pactfs cat /top"), "y\n");
+}
+
+#[test]
 fn a_round_that_is_too_large_for_one_transaction_is_restored_in_several() {
     let cluster = Cluster::new();
     cluster.sh(r#"deep=t/a$(printf '/%0249d' {1..15}); mkdir -p $deep t/z; echo ACGT > $deep/f; ln -s f $deep/soft; ln -P $deep/soft t/z
