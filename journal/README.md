@@ -95,6 +95,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [sealing](sealing.md) | How do maps count once without committing, and the scheduler do without maps times reduces? |
 | [relays](relays.md) | How few requests and connections can a wide shuffle need? |
 | [job-names](job-names.md) | Which job does a name stand for, and when is a published one stale? |
+| [waiting-for-own-blocks](waiting-for-own-blocks.md) | Why does a task not wait without limit for the holders of its uncommitted blocks? |
 | [rows-that-tasks-read](rows-that-tasks-read.md) | What do "up to date" and resuming rest on, and how does `data` hide a resumed job's own writes? |
 | [resuming](resuming.md) | How does a failed job keep its work, and go on without a task committing twice? |
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |

@@ -161,6 +161,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
+| [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder (open) |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
@@ -207,6 +208,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
+| [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
 | [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waited for an ended step's daemon |
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
@@ -349,15 +351,20 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that ran across `finalize` was stale for its own `chmod` |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
+| [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
-| [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stays up to date after another's `chmod` of a file that it then removed (open) |
+| [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stayed up to date after another's `chmod` of a file that it then removed |
 | [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |
+| [job-misses-links-and-copies-that-are-set-back](job-misses-links-and-copies-that-are-set-back.md) | A job misses links and copies that change only while it runs (open) |
 | [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stayed up to date after a new hard link, or a new mode of what it read in a snapshot |
+| [job-misses-rights-behind-a-link-in-a-snapshot](job-misses-rights-behind-a-link-in-a-snapshot.md) | A job stayed up to date after new rights to what a link in a snapshot leads to |
+| [job-misses-rights-that-are-set-back-in-a-snapshot](job-misses-rights-that-are-set-back-in-a-snapshot.md) | A job misses rights in a snapshot that change between two reads of one task (open) |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
 | [job-that-restores-a-mode-misses-anothers-change](job-that-restores-a-mode-misses-anothers-change.md) | A job that set a mode back stayed up to date though a task saw another's |
+| [job-that-tidies-its-hard-links-is-always-stale](job-that-tidies-its-hard-links-is-always-stale.md) | A job that removed a folder of its own hard links was stale after every run |
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
 | [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |
@@ -384,6 +391,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
 | [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
+| [late-lines-are-lost-at-a-second-takeover](late-lines-are-lost-at-a-second-takeover.md) | A late attempt's record is lost if the scheduler restarts again at once (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
@@ -432,6 +440,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
+| [lost-write-to-a-nameless-file-is-missed](lost-write-to-a-nameless-file-is-missed.md) | An attempt committed though its disk had lost a write to a file with no name |
 | [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
 | [ls-hides-set-id-bits](ls-hides-set-id-bits.md) | `ls -l` and `stat` showed mode 2750 as `drwxr-x---` |
@@ -478,6 +487,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
 | [nested-sbatch-drops-a-chosen-export-env](nested-sbatch-drops-a-chosen-export-env.md) | `sbatch` within a job dropped a `SLURM_EXPORT_ENV` that its user had set |
+| [nested-sbatch-of-an-old-script-gets-the-outer-export](nested-sbatch-of-an-old-script-gets-the-outer-export.md) | Within a script of 0.6.0's, `sbatch` passed on the outer job's `--export` |
 | [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |
 | [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
@@ -493,6 +503,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete (open) |
+| [old-job-is-stale-beside-a-newer-output](old-job-is-stale-beside-a-newer-output.md) | A job from before format 5 is stale once another has published beside it (open) |
+| [old-job-that-ships-an-empty-folder-is-refused](old-job-that-ships-an-empty-folder-is-refused.md) | An unchanged job of 0.6.0's that ships an empty folder was "a different job" |
 | [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
 | [old-news-of-a-full-disk-fails-a-stream](old-news-of-a-full-disk-fails-a-stream.md) | A write failed for want of room that had just been found again |

@@ -14,6 +14,9 @@
 
 Today's text gives a task the right bytes, and a job that would publish such a link fails. Only a text that a program stores is of no use elsewhere.
 
+**That argument covers only what the kernel sends.** An independent test told the two calls apart by reading the blocked thread's system call and memory from `/proc`.
+That takes the right to trace it and no cached answer, and has not been built.
+
 **Test.** `bugs/open/data-beside-a-mount-shows-the-workers-path`.
 
 **Found by.** An independent test of jobs.

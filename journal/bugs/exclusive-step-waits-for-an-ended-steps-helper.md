@@ -4,7 +4,7 @@
 
 **Cause.** All of a step's descendants inherited the sockets that stand for its cores.
 
-**Fix.** Only `srun` holds them. It lasts as long as its step.
+**Fix.** Only `srun` and [its dead man's switch](exclusive-retry-overlaps-its-killed-step.md) hold them.
 
 **Test.** `an_exclusive_step_frees_its_cores_though_it_leaves_a_daemon`.
 

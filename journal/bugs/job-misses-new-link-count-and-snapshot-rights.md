@@ -11,7 +11,7 @@ A worker probes the rights to each path before a task first uses it in a named s
 
 **Test.** `a_new_link_or_count_of_copies_outdates_a_job_but_its_own_links_do_not`, `a_job_is_stale_once_its_tasks_would_be_let_into_a_snapshot_or_kept_out`, and the random chains of `reads/tests/attributes.rs`.
 
-**Cost.** Linking a reference, or removing such a link, outdates the jobs that read it. So does a job's own `pactfs rm -r` of a tree in `$PACTFS_OUT` that has such a link.
+**Cost.** Linking a reference, or removing such a link, outdates the jobs that read it.
 A job that has read a file with several names lists its old output, and the trees that it removed, when it ends. A task makes one more request for each path that it reads with `--at`.
 
 **Found by.** An independent test of jobs and batch scripts.

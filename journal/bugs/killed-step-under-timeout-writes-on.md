@@ -10,9 +10,14 @@ At first it went by the environment alone, which a program overwrites when it se
 **Left.** That shell acts only once `srun` is dead, and the script does not wait for it. So the step can still write for some milliseconds.
 No process can delay its own `KILL`, and the script waits for `timeout`, which dies in the same call. So whatever acts on the death of `srun` races with the script's next line.
 
+`TERM` is no way round: it does not reach a program under a `timeout` of its own, which then runs on beside a retry that is not exclusive.
+
 Slurm 22.05.8 does not stop it sooner. Under `verify/batch-scripts/peer.py`, which uses no cgroups, the same script's step wrote from 113,000 to 722,000 lines after its retry, in each of 12 tries.
 
 **Cost.** One more idle process for each step.
+
+**A fix may be possible.** An independent test found that `srun`'s pending `KILL` shows in `/proc` by the script's next line, whose `open` goes to the worker's own mount, which could hold it.
+With a stand-in for that barrier 0 of 12 results were overwritten, and without it 12 of 12. That has not been built. An exclusive step [does wait](exclusive-retry-overlaps-its-killed-step.md).
 
 **Test.** `a_killed_srun_takes_all_of_its_step_along_and_no_other`, and [a script](../../bugs/open/killed-step-under-timeout-writes-on) for what is left.
 

@@ -12,6 +12,8 @@ A newer folder above the output must hold nothing else. An unchanged job stays u
 **Left.** No record from before format 7 has [counts of links or rights in snapshots](job-misses-new-link-count-and-snapshot-rights.md). The job's own links are not in it either, so the same rule would
 outdate every job of the last release that looked at a file of its own. These records go when their jobs are forgotten, after 30 days.
 
+An independent reading suggests comparing with the position of the job's end instead, or filling in the counts when the upgrade is finalized. Neither has been tried.
+
 **Test.** `a_record_without_modes_proves_nothing_once_a_mode_has_changed`, and [a script](../../bugs/open/old-incomplete-record-stays-up-to-date) for what is left.
 
 **Found by.** An independent test of jobs.

@@ -12,6 +12,9 @@ The only safe rule is that any change anywhere outdates each job which missed or
 
 The output is just what the job would have printed had `/exclude` come first, since `/results` was missing then too. Commands and libraries take no `..` in a path.
 
+**That argument covers only what the kernel sends.** An independent test told the two calls apart by reading the blocked thread's system call and memory from `/proc`.
+That takes the right to trace it and no cached answer, and has not been built.
+
 **Test.** `bugs/open/read-that-climbs-out-of-a-missing-folder-is-forgotten`.
 
 **Found by.** An independent test of jobs.

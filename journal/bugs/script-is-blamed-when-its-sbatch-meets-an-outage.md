@@ -6,7 +6,8 @@
 
 **Fix.** The worker asks until it has an answer. Every request may be repeated. Requeueing was rejected, since it would restart a workflow's driver for one `squeue`.
 
-**Test.** `a_scripts_sbatch_waits_out_an_outage_of_the_datanodes`. It passes without the fix too, since its outage is too short. The case that first showed the bug was run again, and passes.
+**Test.** `a_scripts_sbatch_outlasts_an_outage_that_makes_the_scheduler_give_up`. It lasts as long as the scheduler tries to store that script, which is 30 s.
+A first test ended the outage when another submission had been refused, and passed without the fix.
 
 **Cost.** Such a command hangs for as long as the outage lasts.
 

@@ -4,10 +4,8 @@
 
 **Cause.** A bundle held only files, under names that were made UTF-8 in silence.
 
-**Fix.** Such a name is refused. An empty folder is an entry with a reserved name, of which an older worker makes an empty hidden file.
+**Fix.** Such a name is refused. An empty folder is an entry with a reserved name, [from format 7](old-job-that-ships-an-empty-folder-is-refused.md).
 
 **Test.** `a_shipped_folder_arrives_as_it_is_or_is_refused`.
-
-**Cost.** A job that ships an empty folder is another job than it was, and needs `--again` once.
 
 **Found by.** An independent test of jobs and batch scripts, on 0.6.0.

@@ -12,7 +12,7 @@ const PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 const LOGIN_VARIABLES: [&str; 4] = ["HOME", "USER", "LOGNAME", "SHELL"];
 /// Carries the `--export` of `sbatch` to `srun`.
 pub const EXPORT_VARIABLE: &str = "SLURM_EXPORT_ENV";
-/// Has the same, if `sbatch` has set that and not its user.
+/// Has the same, if `sbatch` has set that and not its user. Otherwise it is empty.
 pub const JOBS_EXPORT_VARIABLE: &str = "PACTFS_JOB_EXPORT";
 
 /// Slurm's own variables always pass, and so do those that a login sets.

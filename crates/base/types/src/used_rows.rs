@@ -57,6 +57,8 @@ pub enum ReadRow {
     SnapshotRights { snapshot: String, path: FsPath, rights: u64 },
     /// The absolute target of a link that it has made. It is for its worker, and no part of a record. Since format 7.
     LinkTarget(String),
+    /// It has removed a tree that it had made, or one in a job's folder. Nobody can count the links that went with that. Since format 7.
+    UncountedTree,
 }
 
 /// The [`attributes_digest`] that a transaction found, or 0 if it made the inode, and the one that it left. Since format 6.

@@ -16,8 +16,9 @@ const BUNDLE_BYTES_MAX: u64 = 60 << 20;
 
 /// Each attempt makes them all, which cannot be interrupted.
 const BUNDLE_ENTRIES_MAX: usize = 20_000;
+const BUNDLE_VALUES_MAX: usize = 16 * BUNDLE_ENTRIES_MAX;
 
-/// Ends the name of an entry that only stands for its folder. A worker of an earlier release makes that folder too.
+/// Ends the name of an entry that only stands for its folder. Since format 7.
 pub const EMPTY_FOLDER: &str = "/.pactfs-empty-folder";
 
 /// A checked spec, with the local files that it ships.
@@ -55,6 +56,16 @@ pub fn folders_of(bundle: &Bundle) -> Result<BTreeSet<&str>> {
         }
     }
     Ok(folders)
+}
+
+/// The encoded `bundle` as a release before format 7 would have packed it. If it is malformed, its job's workers will say so.
+pub fn without_empty_folders(bundle: &Bytes) -> Bytes {
+    let Ok((mut files, _)) = wire::decode_within::<Bundle>(bundle, BUNDLE_VALUES_MAX) else { return bundle.clone() };
+    match files.extract_if(.., |name, _| name.ends_with(EMPTY_FOLDER)).count() {
+        0 => bundle.clone(),
+        _ if files.is_empty() => Bytes::new(),
+        _ => wire::encode(&files),
+    }
 }
 
 impl Submission {

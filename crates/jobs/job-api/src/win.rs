@@ -72,6 +72,9 @@ impl Win {
         [WIN_FORMAT, &WITH_WINNER.encode(self)].concat().into()
     }
 
+    /// Stands for missing targets that are too many to list.
+    pub const ALL_MISSING: &str = "*";
+
     /// The entry of `machine_paths` for a link's target that the machine lacks. No path begins so.
     pub fn missing_path(target: &str) -> String {
         format!("!{target}")

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_types::op::{Op, Rights, Step, StepResult};
+use pactfs_types::op::{Detail, Op, Rights, Step, StepResult};
 use pactfs_types::used_rows::{ReadRow, USED_ROWS_BYTES_MAX, digest};
 use pactfs_types::{FsPath, Result};
 use parking_lot::Mutex;
@@ -14,15 +14,19 @@ use super::protocol::JoinAction;
 use crate::data::pending_step::PendingStep;
 use crate::txn::owned::OwnedTxn;
 
-const PATHS_AT_ONCE: usize = 64;
+const PATHS_AT_ONCE: usize = 48;
+const PROBE_STEPS: usize = 5;
 
-/// The steps that tell what may be done at `path`.
-pub fn rights_probe(path: &FsPath) -> [Step; 3] {
+/// The steps that tell what may be done at `path`, and at what it leads to if it is a link.
+pub fn rights_probe(path: &FsPath) -> [Step; PROBE_STEPS] {
     let check = |read, execute| Op::CheckRights {
         path: path.clone(),
         rights: Rights { read, write: false, execute, own: false },
     };
-    [Op::Stat { path: path.clone(), follow: false }, check(true, false), check(false, true)].map(|op| vec![op])
+    let stat = Op::Stat { path: path.clone(), follow: false };
+    let read = Op::Locate { path: path.clone(), offset: 0, length: 0 };
+    let list = Op::List { path: path.clone(), after: None, limit: 1, detail: Detail::Names };
+    [stat, check(true, false), check(false, true), read, list].map(|op| vec![op])
 }
 
 /// Sums up the answers to a [`rights_probe`].
@@ -59,7 +63,7 @@ impl SnapshotRights {
             let steps = keys.iter().flat_map(|(_, path)| rights_probe(path)).map(PendingStep::from).collect();
             let answers = txn.driver.results(txn.driver.queue(steps).await?).await?;
             let mut record = self.0.lock();
-            for (key, answers) in keys.iter().zip(answers.chunks(3)) {
+            for (key, answers) in keys.iter().zip(answers.chunks(PROBE_STEPS)) {
                 record.bytes += size_of::<ReadRow>() + key.0.len() + key.1.as_str().len();
                 record.rights.entry(key.clone()).or_insert(rights_digest(answers)?);
             }

@@ -119,11 +119,14 @@ fn workers(list: &Option<String>) -> Result<Vec<NodeName>> {
 fn body(flags: &Flags, script: Vec<u8>, mut own: Environment, here: &Path, needs: &Needs) -> Result<ScriptBody> {
     let outer = Vec::from_iter(JOBS_VARIABLES.split(' ').map(|start| format!("SLURM_{start}")));
     // An outer job's list would give this one's steps that job's values. One that the user has set is meant.
-    let outer_list = own.remove(std::ffi::OsStr::new(JOBS_EXPORT_VARIABLE));
-    own.retain(|name, list| name != EXPORT_VARIABLE || Some(&*list) != outer_list.as_ref());
+    // A job of an earlier release does not say what its list was, so any may be that.
+    let (outer_list, is_in_job) =
+        (own.remove(OsStr::new(JOBS_EXPORT_VARIABLE)), own.contains_key(OsStr::new("SLURM_JOB_ID")));
+    own.retain(|name, list| name != EXPORT_VARIABLE || outer_list.as_ref().map_or(!is_in_job, |outer| outer != list));
     own.retain(|name, _| !outer.iter().any(|start| starts_with(name, start)));
     let mut passed = exported(&own, &flags.export)?;
-    if !flags.export.eq_ignore_ascii_case("ALL") && !passed.contains_key(std::ffi::OsStr::new(EXPORT_VARIABLE)) {
+    passed.insert(JOBS_EXPORT_VARIABLE.into(), OsString::new());
+    if !flags.export.eq_ignore_ascii_case("ALL") && !passed.contains_key(OsStr::new(EXPORT_VARIABLE)) {
         passed.extend([EXPORT_VARIABLE, JOBS_EXPORT_VARIABLE].map(|name| (name.into(), flags.export.clone().into())));
     }
     let step = flags.array.as_ref().map(|spec| ("SLURM_ARRAY_TASK_STEP", array::step(&spec.indexes).into()));

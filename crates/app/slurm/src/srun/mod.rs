@@ -123,9 +123,9 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
         command.env("PWD", env::current_dir()?);
     }
-    let _cores =
+    let cores =
         (flags.exclusive && !flags.overlap).then(|| take_cores(job, flags.cpus_per_task.unwrap_or(1))).transpose()?;
-    match relay::Step::start(command, streams) {
+    match relay::Step::start(command, streams, cores.as_deref().unwrap_or_default()) {
         Ok(step) => step.finish().context("cannot write the step's output"),
         Err(error) => {
             login.note(&format!("error: cannot start {}: {error}", program.display()));
@@ -222,7 +222,7 @@ fn variable<T: FromStr>(name: &str) -> Option<T> {
     env::var(name).ok()?.parse().ok()
 }
 
-/// A core is held by binding an abstract socket of its name. The kernel frees that however we end, and no step outlives us.
+/// A core is held by binding an abstract socket of its name. The kernel frees that once we and our dead man's switch have ended.
 fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
     let (account, run) = (rustix::process::getuid().as_raw(), variable("SLURM_RESTART_COUNT").unwrap_or(0));
     let bind = |core| {

@@ -32,14 +32,17 @@ pub(super) struct AttributeLog {
     storage: HashMap<InodeId, (Position, u64)>,
     /// Whether a task has written something before format 7, and so without saying what that did to the counts.
     pub lacks_counts: bool,
+    /// Whether any file may have lost links to the job, beyond those that can be counted.
+    pub has_uncounted_tree: bool,
     bytes: usize,
 }
 
 impl AttributeLog {
     /// Takes the rows of attributes out of a task's record. They are dropped if it committed before `since`.
     pub fn take(&mut self, used: &mut UsedRows, committed: Position, since: Position) {
-        let is_ours =
-            |row: &mut ReadRow| matches!(row, ReadRow::Attributes(_) | ReadRow::Began(_) | ReadRow::Counts { .. });
+        let is_ours = |row: &mut ReadRow| {
+            matches!(row, ReadRow::Attributes(_) | ReadRow::Began(_) | ReadRow::Counts { .. } | ReadRow::UncountedTree)
+        };
         let rows = Vec::from_iter(used.read.extract_if(.., is_ours));
         if committed <= since || self.is_full() {
             return;
@@ -68,6 +71,7 @@ impl AttributeLog {
                         *last = (committed, storage).max(*last);
                     }
                 }
+                ReadRow::UncountedTree => self.has_uncounted_tree = true,
                 _ => {}
             }
         }
@@ -86,9 +90,9 @@ impl AttributeLog {
         self.rows.keys().filter(|row| ![0, row.left].contains(&row.found)).copied().collect()
     }
 
-    /// Whether the job's own writes explain every value that its tasks found, and the one that the inode has `now`.
+    /// Whether the job's own writes explain every value that its tasks found, and the one that the inode has `now`, if it still exists.
     /// A task of an old format may have caused the difference from `pinned` if it made a change of at least the kind `least`.
-    pub fn explains(&self, inode: InodeId, pinned: Option<u64>, now: u64, least: InodeChange) -> bool {
+    pub fn explains(&self, inode: InodeId, pinned: Option<u64>, now: Option<u64>, least: InodeChange) -> bool {
         let known_since = self.unrecorded.range((inode, least)..=(inode, InodeChange::Bytes)).map(|it| *it.1).max();
         let [first, last] = [0, u64::MAX].map(|value| AttributesRow { inode, found: value, left: value });
         let uses = || {
@@ -107,6 +111,7 @@ impl AttributeLog {
             values.range((value, from)..).next().is_some_and(|&held| held < (value, committed))
         };
         let end = Position(u64::MAX);
-        uses().all(|(span, row)| was_held(row.found, span)) && was_held(now, Span { began: end, committed: end })
+        uses().all(|(span, row)| was_held(row.found, span))
+            && now.is_none_or(|now| was_held(now, Span { began: end, committed: end }))
     }
 }

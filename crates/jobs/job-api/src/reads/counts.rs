@@ -67,11 +67,12 @@ pub(super) async fn count_names(
 
 impl JobRows {
     /// The first of these inodes whose counts others have changed. Each comes with its index, its counts in the job's snapshot
-    /// if it is there, and its counts now.
+    /// if it is there, and its counts now. Links count only for the indexes below `lasting`.
     pub(super) async fn first_with_new_counts(
         &self,
         now: &impl Ask,
         pinned_at: Position,
+        lasting: usize,
         inodes: Vec<(usize, InodeId, Option<Counts>, Counts)>,
     ) -> Result<Option<usize>> {
         if self.attributes.lacks_counts {
@@ -85,11 +86,13 @@ impl JobRows {
             if storage.is_some_and(|storage| storage != now.storage) {
                 return Ok(Some(index));
             }
-            doubtful.extend((lost != 0 || now.links > 1).then_some((index, inode, lost)));
+            doubtful.extend((index < lasting && (lost != 0 || now.links > 1)).then_some((index, inode, lost)));
         }
         let tops = if doubtful.is_empty() { Vec::new() } else { self.removed_trees(now, pinned_at).await? };
         let removed = count_names(now, tops, doubtful.iter().map(|it| it.1)).await?;
-        Ok(doubtful.into_iter().find(|(_, inode, lost)| i64::from(removed[inode]) != *lost).map(|it| it.0))
+        let is_explained =
+            |counted: i64, lost| counted == lost || (counted < lost && self.attributes.has_uncounted_tree);
+        Ok(doubtful.into_iter().find(|(_, inode, lost)| !is_explained(removed[inode].into(), *lost)).map(|it| it.0))
     }
 
     /// Where the trees are kept that tasks have removed `since`. No task's record says what names those held.

@@ -208,7 +208,7 @@ async fn snapshot_rights(files: &impl Ask, looks: &[&Look]) -> Result<Vec<Digest
         _ => None,
     }));
     let mut digests = Vec::with_capacity(places.len());
-    for some in places.chunk_by(|one, other| one.0 == other.0).flat_map(|all| all.chunks(LOOKS_AT_ONCE / 4)) {
+    for some in places.chunk_by(|one, other| one.0 == other.0).flat_map(|all| all.chunks(LOOKS_AT_ONCE / 6)) {
         match files.ask_at(some[0].0, some.iter().flat_map(|(_, probe)| probe.clone()).collect()).await {
             Ok(answers) => {
                 for answers in answers.chunks(some[0].1.len()) {

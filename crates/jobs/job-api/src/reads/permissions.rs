@@ -1,6 +1,6 @@
 //! Modes, owners and extended attributes. They are read when a job ends, and compared with what its snapshot and its tasks' transactions had.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::{Answer, Kind, Op, Stat};
@@ -9,7 +9,7 @@ use pactfs_types::{FsPath, InodeId, Position, Result};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
-use super::digests::{Ask, Digest, NOTHING, each, find, hash};
+use super::digests::{Ask, Digest, NOTHING, answers, each, find, hash};
 use super::rows::JobRows;
 
 const XATTRS_AT_ONCE: usize = 64;
@@ -77,14 +77,16 @@ pub(super) async fn attributes(files: &impl Ask, paths: &[FsPath]) -> Result<Vec
 }
 
 impl JobRows {
-    /// The first of `paths` whose attributes, which are these now, others have changed since the job's snapshot.
+    /// The index of the first of `paths` whose attributes, which are these now, others have changed since the job's snapshot.
+    /// The job has removed all but the first `lasting` ones from their paths, so their links are not counted.
     pub(super) async fn first_with_new_attributes(
         &self,
         now: &impl Ask,
         (pinned, pinned_at): (&impl Ask, Position),
         paths: &[FsPath],
         present: &[Option<Attributes>],
-    ) -> Result<Option<FsPath>> {
+        lasting: usize,
+    ) -> Result<Option<usize>> {
         let by_inode = |all: Vec<Option<Attributes>>| all.into_iter().flatten().map(|it| (it.inode, it));
         let present = Vec::from_iter(present.iter().enumerate().filter_map(|(index, it)| Some((index, it.as_ref()?))));
         let mut then = HashMap::<_, _>::from_iter(by_inode(attributes(pinned, paths).await?));
@@ -102,14 +104,56 @@ impl JobRows {
             let then = then.get(&now.inode);
             let has_same_permissions = then.is_some_and(|then| then.permissions == now.permissions);
             let least = if has_same_permissions { InodeChange::Times } else { InodeChange::Permissions };
-            if !self.attributes.explains(now.inode, then.map(|then| then.digest.0), now.digest.0, least) {
-                return Ok(Some(paths[index].clone()));
+            if !self.attributes.explains(now.inode, then.map(|then| then.digest.0), Some(now.digest.0), least) {
+                return Ok(Some(index));
             }
             tokio::task::consume_budget().await;
         }
         let counts =
             present.iter().map(|&(index, it)| (index, it.inode, then.get(&it.inode).map(|it| it.counts), it.counts));
-        Ok(self.first_with_new_counts(now, pinned_at, counts.collect()).await?.map(|index| paths[index].clone()))
+        self.first_with_new_counts(now, pinned_at, lasting, counts.collect()).await
+    }
+
+    /// The same for empty folders that the job has removed from these paths, and of which nothing is kept.
+    pub(super) async fn first_gone_with_new_attributes(
+        &self,
+        pinned: &impl Ask,
+        gone: Vec<(InodeId, FsPath)>,
+    ) -> Result<Option<FsPath>> {
+        let (inodes, paths): (Vec<_>, Vec<_>) = gone.into_iter().unzip();
+        let is_explained = |(inode, then): (InodeId, Option<Attributes>)| {
+            let then = then.filter(|then| then.inode == inode).map(|then| then.digest.0);
+            self.attributes.explains(inode, then, None, InodeChange::Times)
+        };
+        let first = inodes.into_iter().zip(attributes(pinned, &paths).await?).position(|it| !is_explained(it));
+        Ok(first.map(|index| paths[index].clone()))
+    }
+
+    /// Today's permissions decide who may read in a named snapshot. So where the job alone has changed those on the way to a path
+    /// that a task read there, this moves the expected answer on to the present one.
+    pub(super) async fn follow_own_rights(&mut self, now: &impl Ask, pinned: (&impl Ask, Position)) -> Result<()> {
+        let seen = Vec::from_iter(self.carried.iter().filter(|it| matches!(it.0, Look::SnapshotRights(..))).cloned());
+        if seen.is_empty() {
+            return Ok(());
+        }
+        let own = HashSet::<_>::from_iter(self.attributes.own_changes().into_iter().map(|row| row.inode));
+        let looks = Vec::from_iter(seen.iter().map(|(look, _)| look).filter(|_| !own.is_empty()));
+        let present = answers(now, &looks, None).await?;
+        for ((look, then), answer) in seen.into_iter().zip(present) {
+            let path = match &look {
+                Look::SnapshotRights(_, path) if answer != then => path.clone(),
+                _ => continue,
+            };
+            let way = Vec::from_iter(std::iter::successors(Some(path), FsPath::parent));
+            let present = attributes(now, &way).await?;
+            if present.iter().flatten().any(|it| own.contains(&it.inode))
+                && self.first_with_new_attributes(now, pinned, &way, &present, 0).await?.is_none()
+            {
+                self.carried.remove(&(look.clone(), then));
+                self.carried.insert((look, answer));
+            }
+        }
+        Ok(())
     }
 
     /// Adds to `own` those that the round which has just failed has set.

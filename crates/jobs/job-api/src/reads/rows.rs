@@ -321,7 +321,11 @@ impl JobRows {
                 *is_mixed |= known.0 != *note;
             }
             // The [`AttributeLog`] has taken those of a record that is not forged.
-            ReadRow::Attributes(_) | ReadRow::Began(_) | ReadRow::Counts { .. } | ReadRow::LinkTarget(_) => {}
+            ReadRow::Attributes(_)
+            | ReadRow::Began(_)
+            | ReadRow::Counts { .. }
+            | ReadRow::LinkTarget(_)
+            | ReadRow::UncountedTree => {}
             ReadRow::SnapshotRights { snapshot, path, rights } => {
                 self.carried.insert((Look::SnapshotRights(snapshot.clone(), path.clone()), Wrapping(*rights)));
             }

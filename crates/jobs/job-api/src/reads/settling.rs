@@ -37,6 +37,16 @@ struct Tree {
     unexplored: Vec<(FsPath, Position)>,
 }
 
+/// What tasks have seen, and the job has removed or is about to replace.
+struct Removed {
+    /// What others have changed in its names and bytes, by the paths that it had.
+    changed: Vec<Look>,
+    /// Where each file and folder is now, and the path that it had.
+    kept: Vec<(FsPath, FsPath)>,
+    /// The folders that were empty, and so are not kept.
+    gone: Vec<(InodeId, FsPath)>,
+}
+
 impl JobRows {
     /// `now` must show one snapshot and `pinned` the job's own, both with the submitter's rights.
     pub async fn settle(
@@ -53,10 +63,11 @@ impl JobRows {
             Some(output) => Some(self.learn_way_to(output, now).await?),
             None => None,
         };
+        self.follow_own_rights(now, (pinned, pinned_at)).await?;
         let (root, mut bytes) = (Occupant::Folder(InodeId::ROOT), 0);
         let live = self.tree(root, &FsPath::root(), output.as_ref(), now, &mut bytes).await?;
         let Some(Tree { mut record, mut mixed, inodes, unexplored }) = live else { return partial() };
-        let Some(removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
+        let Some(mut removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
             return partial();
         };
         for (occupant, path) in &self.displaced {
@@ -72,11 +83,12 @@ impl JobRows {
         let Some(explored) = exploration.run(unexplored).await? else { return partial() };
         record.expected.extend(explored.expected);
         mixed.extend(explored.mixed);
-        let replaced = match &output {
-            Some(output) => record.split_off(output).changed(now).await?.into_iter().cloned().collect(),
-            None => Vec::new(),
-        };
-        record.meddled = mixed.into_iter().chain(removed).chain(replaced).find(|look| !is_accepted(look, accepted));
+        if let Some(output) = &output {
+            let replaced = record.split_off(output);
+            removed.changed.extend(replaced.changed(now).await?.into_iter().cloned());
+            removed.kept.extend(paths_among(&replaced.expected).into_iter().map(|path| (path.clone(), path)));
+        }
+        record.meddled = mixed.into_iter().chain(removed.changed).find(|look| !is_accepted(look, accepted));
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();
@@ -89,9 +101,17 @@ impl JobRows {
                 record.expected.insert((Look::At(path, Aspect::Note), hash(&site)));
             }
         }
-        let paths = paths_among(&record.expected);
-        let present = attributes(now, &paths).await?;
-        record.mixed_attributes = self.first_with_new_attributes(now, (pinned, pinned_at), &paths, &present).await?;
+        let mut paths = paths_among(&record.expected);
+        let (mut present, lasting) = (attributes(now, &paths).await?, paths.len());
+        let (places, old_paths): (Vec<_>, Vec<_>) = removed.kept.into_iter().unzip();
+        present.extend(attributes(now, &places).await?);
+        paths.extend(old_paths);
+        let first = self.first_with_new_attributes(now, (pinned, pinned_at), &paths, &present, lasting).await?;
+        record.mixed_attributes = match first {
+            Some(index) => Some(paths.swap_remove(index)),
+            None => self.first_gone_with_new_attributes(pinned, removed.gone).await?,
+        };
+        present.truncate(lasting);
         record.attributes = present.iter().map(|it| it.map_or(NOTHING, |it| it.digest)).collect();
         // Publication takes away the names in the old output.
         let linked = present.iter().flatten().filter(|it| it.counts.links > 1).map(|it| it.inode);
@@ -229,20 +249,21 @@ impl JobRows {
         }
     }
 
-    /// What others have changed in all that is not `live`, by the paths that it had. Gives nothing if that is too much.
+    /// Compares all that is not `live`. Gives nothing if that is too much.
     async fn changes_in_removed(
         &self,
         live: &HashSet<InodeId>,
         since: Position,
         now: &impl Ask,
         bytes: &mut usize,
-    ) -> Result<Option<Vec<Look>>> {
+    ) -> Result<Option<Removed>> {
         let losses = self.losses.iter().filter(|loss| loss.position > since);
         let mut losses = BTreeMap::from_iter(losses.filter_map(|loss| Some((loss.occupant.inode()?, loss))));
         losses.retain(|inode, _| !live.contains(inode));
         let finding =
             losses.iter().map(|(&inode, it)| Op::Find { inode, seen_at: it.kept.as_ref().unwrap_or(&it.path).clone() });
         let (mut changed, mut files, mut old_paths) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut kept, mut gone) = (Vec::new(), Vec::new());
         for ((&inode, loss), found) in losses.iter().zip(each(now, finding.collect()).await?) {
             let place = if let Ok(Answer::Path(place)) = found { Some(place) } else { None };
             match (loss.occupant, place) {
@@ -264,6 +285,15 @@ impl JobRows {
                     };
                     let old_path = |path: &FsPath| loss.path.join(path.below(top)?).ok();
                     changed.extend(differing.into_iter().chain(&tree.mixed).map(|look| renamed(look, old_path)));
+                    match place {
+                        _ if tree.record.expected.is_empty() => {}
+                        None => gone.push((inode, loss.path.clone())),
+                        Some(_) => {
+                            let seen = paths_among(&tree.record.expected).into_iter();
+                            kept.push((top.clone(), loss.path.clone()));
+                            kept.extend(seen.map(|it| (it.clone(), old_path(&it).unwrap_or(it))));
+                        }
+                    }
                 }
             }
         }
@@ -271,7 +301,8 @@ impl JobRows {
         self.add_files(&mut tree, files, now).await?;
         let old_path = |path: &FsPath| old_paths.get(path).map(|&old| old.clone());
         changed.extend(tree.record.changed(now).await?.into_iter().chain(&tree.mixed).map(|it| renamed(it, old_path)));
-        Ok(Some(changed))
+        kept.extend(old_paths.into_iter().map(|(place, old)| (place, old.clone())));
+        Ok(Some(Removed { changed, kept, gone }))
     }
 }
 

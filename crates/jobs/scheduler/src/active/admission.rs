@@ -17,6 +17,7 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{AwaitedJob, InputRules, Job, JobId, JobName, SKIPPED_MAPS, Submitter};
 use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
+use pactfs_job_api::submission::without_empty_folders;
 use pactfs_job_api::{JobState, JobStatus, Stage, StageStatus};
 use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
 
@@ -84,7 +85,14 @@ impl Active {
         let user = &submitter.user;
         // In the oldest format that holds all of it, so that it is the same to every release.
         let format = spec.oldest_format();
-        let digest: [u8; 32] = blake3::Hasher::new().update(&format.encode(&spec)).update(&it.bundle).finalize().into();
+        let hash = |bundle: &[u8]| -> [u8; 32] {
+            blake3::Hasher::new().update(&format.encode(&spec)).update(bundle).finalize().into()
+        };
+        // Before format 7 a job ships no empty folder. A later one's digest is hashed twice, so that it never passes for such a job's.
+        let older_bundle = without_empty_folders(&it.bundle);
+        let digests = [hash(&older_bundle), blake3::hash(&hash(&it.bundle)).into()];
+        let is_older = it.bundle.is_empty() || self.ledger.client.status().await?.format < Format(7);
+        let (bundle, digest) = if is_older { (older_bundle, digests[0]) } else { (it.bundle, digests[1]) };
         let keys = match format {
             Format(4) => "`queue`, `resources` or `logs`",
             _ => "`allow_missing_eof`, `own_data` or `keep_replaced`",
@@ -101,7 +109,7 @@ impl Active {
                     let message = format!("a different job of yours is already called {:?}; {advice}", spec.name);
                     Err(Refusal::Mistake(Mistake { line: lines.name, message }))
                 };
-                match (holder.status.state, holder.digest == digest) {
+                match (holder.status.state, digests.contains(&holder.digest)) {
                     (JobState::Queued | JobState::Running, true) => {
                         match self.join_unfinished(&submitter, holder).await? {
                             Some(joined) => return Ok(joined),
@@ -130,12 +138,12 @@ impl Active {
                 spec.split_bytes = Some(self.submitter(&submitter).layout().await?.block_bytes.into());
             }
             let rules = self.newest_storable_rules().await?;
-            let (ships_files, submitted_ms) = (!it.bundle.is_empty(), now(&self.host).wall_ms);
+            let (ships_files, submitted_ms) = (!bundle.is_empty(), now(&self.host).wall_ms);
             let job = Job::new(self.new_job_id(), spec.clone(), submitter.clone(), self.host.random());
             let (id, job) = (job.id, Job { rules, awaited, ships_files, submitted_ms, ..job });
             let status = JobProgress::new(Arc::new(job.clone()), false, self.host.now()).status();
             let named = NameRecord::new(id, digest, it.nonce, predecessors, status, holder);
-            let contents = JobContents { bundle: it.bundle.clone(), inherited, run_folder: it.run_folder.clone() };
+            let contents = JobContents { bundle: bundle.clone(), inherited, run_folder: it.run_folder.clone() };
             let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
                 self.admit(job);

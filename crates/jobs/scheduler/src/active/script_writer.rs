@@ -79,6 +79,7 @@ impl Active {
                     if matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Unavailable)
                         && !draft.bodies.is_empty() =>
                 {
+                    tracing::warn!(%error, "cannot store new scripts");
                     end.bodies_bytes += std::mem::take(&mut draft.bodies).len() as u64;
                     draft.events.retain(|draft| !matches!(draft.event, ScriptEvent::Submitted { .. }));
                     // Another copy of the request may yet succeed.

@@ -185,10 +185,12 @@ fn dangles(link: &FsPath, end: &FsPath) -> Error {
 /// Whether `path`, which dangles, leads through a link whose text is at or below one of the `machine_paths`, and
 /// which its task's machine had.
 async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHashSet<u64>) -> Result<bool> {
-    let mut links_followed = 0;
+    // `beyond` has the names that follow `path`, last first.
+    let (mut links_followed, mut beyond) = (0, Vec::new());
     while links_followed < LINKS_FOLLOWED_MAX {
         let Some(above) = path.parent() else { break };
         let Some(found) = unless_refused(files.lstat(&path).await)? else {
+            beyond.extend(path.name().map(str::to_owned));
             path = above;
             continue;
         };
@@ -196,7 +198,9 @@ async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHas
         let plain = PathBuf::from_iter(Path::new(&target).components());
         let is_vouched_for = |it: &Path| it == "/dev/null" || machine_paths.contains(&digest(&it.to_string_lossy()));
         if plain.iter().all(|name| name != "..") && plain.ancestors().any(is_vouched_for) {
-            return Ok(!machine_paths.contains(&digest(&Win::missing_path(&plain.to_string_lossy()))));
+            let whole = beyond.iter().rev().fold(plain, |path, name| path.join(name));
+            let is_missing = |it: &Path| machine_paths.contains(&digest(&Win::missing_path(&it.to_string_lossy())));
+            return Ok(!(whole.ancestors().any(is_missing) || is_missing(Win::ALL_MISSING.as_ref())));
         }
         (path, links_followed) = (if target.starts_with('/') { FsPath::root() } else { above }, links_followed + 1);
         for name in link_destination(files.site().await?.as_ref(), &target).split('/') {

@@ -21,7 +21,7 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
-use crate::outputs::{LocalPlaces, Outputs, missing_targets, older_targets, refuse_local_links};
+use crate::outputs::{LocalPlaces, Outputs, absolute_target, missing_targets, older_targets, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
 use crate::working_folder::{OutputEntry, WorkingFolder};
@@ -253,10 +253,8 @@ impl RunningAttempt {
                 let ((older, entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
-                ran.link_targets.extend(entries.values().filter_map(|entry| match entry {
-                    OutputEntry::Link { target } => Some(target.clone()),
-                    _ => None,
-                }));
+                let links = entries.iter().filter(|(_, entry)| matches!(entry, OutputEntry::Link { .. }));
+                ran.link_targets.extend(links.filter_map(|(name, _)| absolute_target(&entries, name)));
                 ran.output_bytes =
                     outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;

@@ -34,7 +34,7 @@ use crate::placement::Placement;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::Excess;
-use crate::supervisor::{CommandSample, Exit};
+use crate::supervisor::{CommandEnd, CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
 
 const OUTAGE_LOOK_GAP: Duration = Duration::from_secs(1);
@@ -45,6 +45,7 @@ struct Setting<'a> {
     txn: &'a Transaction,
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
+    writeback: &'a WritebackCheck,
     data: Option<&'a DataView>,
     placement: &'a Placement,
     machine_lock: Option<Arc<MachineLock>>,
@@ -100,6 +101,7 @@ impl RunningAttempt {
             txn: &txn,
             sharing: &sharing,
             folder: &folder,
+            writeback: &writeback,
             data: data.as_ref(),
             devices: Arc::new(devices),
             placement,
@@ -309,9 +311,12 @@ impl RunningAttempt {
             Ok(setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None).await?)
         };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
-        let ((exit, usage), fed, printed, ()) =
+        let (CommandEnd { exit, usage, has_dirtied_pages }, fed, printed, ()) =
             tokio::try_join!(command, feed.feeding, take_stdout(stdout), self.stderr.clone().follow(stderr))?;
         note_usage(usage);
+        if has_dirtied_pages {
+            setting.writeback.note_writes();
+        }
         self.context.log_tails.note_wait(self.assignment.attempt.id, None);
         match exit {
             Exit::Code(0) => Ok((fed, printed)),

@@ -25,11 +25,11 @@ use super::trouble::CommandTrouble;
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
-use crate::supervisor::Exit;
 use crate::supervisor::launch::{BatchStart, Launch};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::messages::Interruption;
 use crate::supervisor::pool::Supervisor;
+use crate::supervisor::{CommandEnd, Exit};
 use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch, TROUBLE_FILE};
 
 /// These describe the place from which a script was submitted, and would mislead it.
@@ -140,7 +140,7 @@ impl PreparedRun {
             ..self.processes.work_directory.launch(&self.home, 0)
         };
         let (streams, needed) = ([stdin, nothing()?, nothing()?], self.home.tenancy.clone());
-        let (exit, _) =
+        let CommandEnd { exit, .. } =
             self.processes.supervisors.run(supervisor, launch, streams, needed, |_| has_started(), None).await?;
         finish(&mount).await.map(|()| exit)
     }
@@ -226,7 +226,7 @@ impl PreparedRun {
             };
             stopped_as.get().is_none().then_some(error)
         };
-        let (exit, usage) = tokio::select! {
+        let CommandEnd { exit, usage, .. } = tokio::select! {
             biased;
             Some(error) = interrupted => return Err(cut_short(&error)),
             ran = running => ran?,

@@ -23,6 +23,7 @@ use pactfs_client::{Files, Staged, Transaction};
 use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobId;
+use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
@@ -92,15 +93,33 @@ pub(crate) fn older_targets(
     older.take_while(fits).map(Path::to_owned).collect()
 }
 
-/// Those that this machine lacks, as far as a record has room. It blocks.
+/// Those that this machine lacks, or [a stand-in](Win::ALL_MISSING) if a record has no room for them. It blocks.
 pub(crate) fn missing_targets(targets: Vec<PathBuf>) -> Vec<PathBuf> {
     let is_missing = |it: &PathBuf| it.metadata().is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied);
-    let mut bytes = 0;
-    let fits = |target: &PathBuf| {
-        bytes += target.as_os_str().len();
-        bytes <= OLDER_TARGETS_BYTES_MAX
-    };
-    BTreeSet::from_iter(targets).into_iter().filter(is_missing).take_while(fits).collect()
+    let missing = Vec::from_iter(BTreeSet::from_iter(targets).into_iter().filter(is_missing));
+    let bytes: usize = missing.iter().map(|target| target.as_os_str().len()).sum();
+    if bytes <= OLDER_TARGETS_BYTES_MAX { missing } else { vec![Win::ALL_MISSING.into()] }
+}
+
+/// The absolute path that `link` leads to by way of the links among the `entries`, if any.
+pub(crate) fn absolute_target(entries: &OutputEntries, link: &str) -> Option<String> {
+    let (mut at, mut names, mut links_followed) = (Vec::new(), Vec::from_iter(link.rsplit('/')), 0);
+    while let Some(name) = names.pop().filter(|_| links_followed <= LINKS_FOLLOWED_MAX) {
+        match name {
+            "" | "." => continue,
+            ".." => _ = at.pop()?,
+            name => at.push(name),
+        }
+        let Some(OutputEntry::Link { target }) = entries.get(&at.join("/")) else { continue };
+        names.extend(target.rsplit('/'));
+        if target.starts_with('/') {
+            names.reverse();
+            return Some(names.join("/"));
+        }
+        at.pop();
+        links_followed += 1;
+    }
+    None
 }
 
 fn mtime_ns(metadata: &Metadata) -> i64 {

@@ -48,7 +48,15 @@ pub(super) enum SupervisorMessage {
     /// A batch script's first comes as soon as it has started.
     Running(CommandSample),
     /// No process of the command is left.
-    Ended(Exit, CommandUsage),
+    Ended(CommandEnd),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommandEnd {
+    pub exit: Exit,
+    pub usage: CommandUsage,
+    /// Whether its processes have left anything for the kernel to write to some disk.
+    pub has_dirtied_pages: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -60,7 +60,7 @@ use self::namespace::{Namespace, NamespacePlan};
 use self::passwd::AccountFiles;
 use self::strays::Tripwire;
 
-pub(crate) use self::messages::{CommandSample, Exit};
+pub(crate) use self::messages::{CommandEnd, CommandSample, Exit};
 
 /// A process started under this name is a supervisor, with its worker on stdin.
 pub(crate) const PROGRAM_NAME: &str = "pactfs-supervisor";
@@ -151,13 +151,18 @@ impl Supervision {
                     disks,
                     started,
                     cpu_before: reaped_cpu(),
+                    dirtied_before: reaped_usage().ru_oublock,
                     moved_before: reaped_moved_bytes(),
                     last_report: (started, Duration::ZERO),
                     kill_at: None,
                 }
                 .run()?
             }
-            Err(error) => SupervisorMessage::Ended(Exit::NotStarted(error.to_string()), CommandUsage::default()),
+            Err(error) => SupervisorMessage::Ended(CommandEnd {
+                exit: Exit::NotStarted(error.to_string()),
+                usage: CommandUsage::default(),
+                has_dirtied_pages: false,
+            }),
         };
         self.worker.write_all(&frame(&ended))?;
         self.namespace.as_mut().map_or(Ok(()), Namespace::uncover)
@@ -230,6 +235,7 @@ struct WatchedCommand<'a> {
     started: Instant,
     /// The CPU time of this supervisor's earlier commands.
     cpu_before: Duration,
+    dirtied_before: libc::c_long,
     moved_before: u64,
     /// When the worker was last told of it, and the CPU time that it had used by then.
     last_report: (Instant, Duration),
@@ -248,7 +254,8 @@ impl WatchedCommand<'_> {
             exit => self.meter.last_look().and_then(|()| self.disks.look()).map_or_else(Exit::Excess, |()| exit),
         };
         (self.meter.cpu, self.meter.moved_bytes) = (Duration::ZERO, 0);
-        Ok(SupervisorMessage::Ended(exit, self.usage()))
+        let has_dirtied_pages = reaped_usage().ru_oublock != self.dirtied_before;
+        Ok(SupervisorMessage::Ended(CommandEnd { exit, usage: self.usage(), has_dirtied_pages }))
     }
 
     fn await_end(&mut self) -> io::Result<Exit> {
@@ -397,14 +404,18 @@ fn reaped_moved_bytes() -> u64 {
     procfs::moved_bytes("self").saturating_sub(procfs::moved_bytes("thread-self"))
 }
 
-/// The CPU time of all the descendants that have been waited for.
-fn reaped_cpu() -> Duration {
+/// What all the descendants that have been waited for have used.
+fn reaped_usage() -> libc::rusage {
     // SAFETY: `rusage` is plain integers, for which zero is valid, and `getrusage` writes only within it.
-    let usage = unsafe {
+    unsafe {
         let mut usage = std::mem::zeroed::<libc::rusage>();
         libc::getrusage(libc::RUSAGE_CHILDREN, &raw mut usage);
         usage
-    };
+    }
+}
+
+fn reaped_cpu() -> Duration {
+    let usage = reaped_usage();
     [usage.ru_utime, usage.ru_stime]
         .iter()
         .map(|time| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000))

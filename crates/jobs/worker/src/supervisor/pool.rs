@@ -10,7 +10,6 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pactfs_job_api::protocol::CommandUsage;
 use pactfs_types::wire;
 use parking_lot::Mutex;
 use rustix::fs::FileType;
@@ -24,7 +23,7 @@ use tokio::task::JoinHandle;
 
 use super::launch::{Launch, TaskAccount};
 use super::messages::{
-    CommandSample, Exit, Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
+    CommandEnd, CommandSample, Exit, Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
 };
 use super::namespace::NamespacePlan;
 use super::{PROGRAM_NAME, procfs};
@@ -82,19 +81,19 @@ impl SupervisorPool {
         needed: impl Send + 'static,
         seen: impl Fn(CommandSample),
         interruptions: Option<&mut UnboundedReceiver<Interruption>>,
-    ) -> io::Result<(Exit, CommandUsage)> {
+    ) -> io::Result<CommandEnd> {
         if let Some(TaskAccount { id, .. }) = launch.account {
             give_pipes(&streams, id)?;
         }
         *supervisor.needed.lock() = Some(Box::new(needed));
         supervisor.launch(launch, streams).await?;
-        let (exit, usage) = supervisor.await_end(seen, interruptions).await?;
+        let end = supervisor.await_end(seen, interruptions).await?;
         *supervisor.needed.lock() = None;
         // Its namespace may be to blame.
-        if !matches!(exit, Exit::NotStarted(_)) {
+        if !matches!(end.exit, Exit::NotStarted(_)) {
             self.put_back(supervisor);
         }
-        Ok((exit, usage))
+        Ok(end)
     }
 
     /// For work that starts processes of its own, which must not be taken for strays. One of them outlasts it.
@@ -176,14 +175,14 @@ impl Supervisor {
         &mut self,
         seen: impl Fn(CommandSample),
         mut interruptions: Option<&mut UnboundedReceiver<Interruption>>,
-    ) -> io::Result<(Exit, CommandUsage)> {
+    ) -> io::Result<CommandEnd> {
         let (reading, mut writing) = self.socket.split();
         let listening = async move {
             let mut reading = BufReader::with_capacity(256, reading);
             loop {
                 match receive(&mut reading).await? {
                     SupervisorMessage::Running(sample) => seen(sample),
-                    SupervisorMessage::Ended(exit, usage) => return Ok((exit, usage)),
+                    SupervisorMessage::Ended(end) => return Ok(end),
                     SupervisorMessage::Ready(_) => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }

@@ -121,6 +121,7 @@ impl Transaction {
             let touched = self.writes.touches.iter().filter(|(_, touch)| touch.kind == Kind::File && touch.links != 0);
             let changed = touched.map(|(&inode, _)| inode).chain(used.inodes_written.iter().map(|(inode, _)| *inode));
             rows.extend(BTreeSet::from_iter(changed).into_iter().filter_map(|inode| self.counts_row(inode)));
+            rows.extend(self.writes.has_uncounted_tree.then_some(ReadRow::UncountedTree));
             rows.extend((!rows.is_empty()).then(|| ReadRow::Began(self.snapshot.position())));
         }
         used.read.extend(rows);

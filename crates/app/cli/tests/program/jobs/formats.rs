@@ -100,3 +100,19 @@ fn a_job_that_runs_across_finalizing_is_not_outdated_by_its_own_changes() {
         check_says(&cluster.sh(finishing), &["nothing ran"]);
     }
 }
+
+#[test]
+fn a_job_from_before_empty_folders_were_shipped_is_the_same_job_afterwards() {
+    let cluster = unfinalized(6);
+    let spec = "name = 'job'\ninput = ['/in']\noutput = '/out'\nreplace = true\nmap = { files = ['tool'], command = 'ls -A tool' }";
+    std::fs::write(cluster.scratch().join("job"), spec).unwrap();
+    cluster.sh("mkdir tool; touch tool/run; pactfs job run job; mkdir tool/empty");
+    check_says(&cluster.sh("pactfs job run job"), &["nothing ran"]);
+    check_says(&cluster.sh("pactfs admin upgrade finalize; pactfs job run job"), &["nothing ran"]);
+    cluster.sh("pactfs job run --again job");
+    assert_eq!(cluster.cat("/out/part-00000"), b"empty\nrun\n");
+    check_says(&cluster.sh("pactfs job run job; rmdir tool/empty"), &["nothing ran"]);
+    cluster.try_sh("pactfs job run job").failed(1, "a different job");
+    cluster.sh("pactfs job run --again job; mkdir tool/empty");
+    cluster.try_sh("pactfs job run job").failed(1, "a different job");
+}

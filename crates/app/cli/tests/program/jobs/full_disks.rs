@@ -50,14 +50,25 @@ fn a_task_is_run_again_if_its_disk_was_full_even_for_a_time() {
 
 #[test]
 fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write() {
+    check_lost_write_is_noticed("head -c 32M /dev/urandom > step; sync step; rm step");
+}
+
+#[test]
+fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write_to_a_file_with_no_name() {
+    check_lost_write_is_noticed("python3 $LOCAL/nameless.py");
+}
+
+fn check_lost_write_is_noticed(command: &str) {
     let rig = Rig::without_accounts(1, 1);
+    let nameless = "import os\nfile = os.open('.', os.O_TMPFILE | os.O_WRONLY)\nos.write(file, os.urandom(32 << 20))\nos.fsync(file)";
+    std::fs::write(rig.local.join("nameless.py"), nameless).unwrap();
     // The disk has less room than it claims, so its writes fail only when the kernel writes them back.
     let mounting = "mkdir -p thin; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
         mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image disk";
     let Some(_worker) = worker_on(&rig, mounting) else { return };
     rig.put("/in", "x\n");
-    let map = "duplicates = false\nmap.command = 'head -c 32M /dev/urandom > step; sync step; rm step; cat'";
-    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", map)));
+    let map = format!("duplicates = false\nmap.command = '{command}; cat'");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &map)));
     let ended = || rig.attempts("job").into_iter().find(|it| it.outcome != AttemptOutcome::Running);
     check_says(&wait_for("first attempt", ended).reason, &["has lost a write"]);
 }

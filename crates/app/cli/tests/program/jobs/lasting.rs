@@ -196,3 +196,21 @@ fn a_link_into_a_machine_folder_is_published_though_its_worker_and_scheduler_hav
     rig.kill(&rig.holder_of("scheduler")).unwrap();
     rig.sh("pactfs job wait job");
 }
+
+#[test]
+fn no_link_is_published_that_dangles_behind_another_or_after_many() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let run = |command: &str| {
+        let stages = format!("map = {{ outputs = ['*'], command = '{command}' }}");
+        format!("pactfs job run {}", rig.spec("job", "/in", &stages))
+    };
+    for command in [
+        "ln -s /usr/share a; ln -s a/no-such-reference result",
+        "mkdir d; ln -s /usr d/a; ln -s ../d/a/share d/b; ln -s d/b/no/such result",
+        "for n in $(seq 40); do pactfs ln -s /usr/a/$(printf %01000d $n) /l$n; done; ln -s /usr/share/no-such result",
+    ] {
+        check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
+    }
+    rig.sh(&run("ln -s /usr a; ln -s a/bin b; ln -s b/env c"));
+}

@@ -57,7 +57,7 @@ fn an_exclusive_script_is_accepted_before_any_worker_has_reached_a_new_scheduler
 }
 
 #[test]
-fn a_scripts_sbatch_waits_out_an_outage_of_the_datanodes() {
+fn a_scripts_sbatch_outlasts_an_outage_that_makes_the_scheduler_give_up() {
     let Some(rig) = rig(2) else { return };
     rig.arm("begun");
     let id =
@@ -65,8 +65,9 @@ fn a_scripts_sbatch_waits_out_an_outage_of_the_datanodes() {
     rig.reach("begun");
     rig.nodes(Role::Datanode).iter().for_each(|node| rig.kill(node).unwrap());
     rig.release("begun");
-    // This one does not wait.
-    assert_ne!(rig.try_sh("bin/sbatch --hold --wrap true").code, Some(0));
+    // The outage lasts until the scheduler has given up on that very submission.
+    let has_given_up = || rig.try_sh("grep -r --include='*.log' 'cannot store new scripts' cluster").code == Some(0);
+    eventually("it was turned down", || has_given_up() || rig.sh("bin/squeue -h").is_empty());
     rig.nodes(Role::Datanode).iter().for_each(|node| rig.restart(node));
     check_ends(&rig, &id, &["JobState=COMPLETED", "Restarts=0 "]);
     eventually("the next one ran", || read(&rig, "next") == "x\n");

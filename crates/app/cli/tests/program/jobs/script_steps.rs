@@ -175,3 +175,35 @@ fn an_exclusive_step_frees_its_cores_though_it_leaves_a_daemon() {
     let commands = "srun --exclusive sh -c 'sleep 1000 >/dev/null 2>&1 &'; timeout 20 srun --exclusive true";
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
+
+#[test]
+fn a_killed_exclusive_step_keeps_its_cores_until_all_of_its_processes_are_gone() {
+    let Some(rig) = rig(1) else { return };
+    // The switch is the child of srun's that is `sh`. While its stdin is kept open, the step's child lives on.
+    let commands = r#"set -e; srun --exclusive bash -c 'sleep 1000 & echo > begun; wait' &
+        until test -s begun; do sleep 0.1; done
+        for child in $(cat /proc/$!/task/*/children); do test $(< /proc/$child/comm) != sh || switch=$child; done
+        exec 3> /proc/$switch/fd/0; kill -KILL $!; wait $! || true
+        timeout 2 srun --exclusive touch overlapped || true
+        exec 3>&-; srun --exclusive test ! -e overlapped"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn a_step_gets_no_value_from_the_export_of_an_outer_job_of_an_earlier_release() {
+    let Some(rig) = rig(2) else { return };
+    let commands = "unset PACTFS_JOB_EXPORT
+        SLURM_EXPORT_ENV=N=1 sbatch --wait --export=ALL,N=2 --wrap 'srun printenv N | grep -x 2'";
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn an_exclusive_step_that_a_signal_has_ended_keeps_its_cores_while_its_program_runs_on() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"set -e; program='echo > begun; until test -e go; do sleep 0.1; done; echo first > result'
+        srun --exclusive bash -c "timeout 1000 sh -c '$program'; :" &
+        until test -s begun; do sleep 0.1; done; kill -TERM $!; wait $! || true
+        timeout 2 srun --exclusive touch overlapped || true
+        touch go; srun --exclusive test -s result -a ! -e overlapped"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}

@@ -514,3 +514,55 @@ fn resuming_is_refused_for_a_new_name_in_a_folder_that_a_task_listed_and_made_ag
     check_says(&rig.refused(adding), &["/inbox has changed"]);
     rig.sh("pactfs rm /inbox/b; pactfs job resume job");
 }
+
+#[test]
+fn a_job_is_not_outdated_by_tidying_its_own_links_or_by_its_own_mode_on_what_it_read_in_a_snapshot() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /ada/ref; pactfs chmod 755 /ada/ref
+        pactfs chown ada /ada; pactfs chown ada /ada/ref; pactfs snapshot create v1");
+    let linking = "pactfs mkdir $T && pactfs ln /ada/ref $T/ref && pactfs cat /ada/ref";
+    let mut run = String::new();
+    for (name, stages) in [
+        ("scratch", format!("map.command = 'T=/ada/t; {linking} && pactfs rm -r $T'")),
+        ("out", format!("map.command = 'T=$PACTFS_OUT/t; {linking}'\nreduce.command = 'pactfs rm -r $PACTFS_OUT/t'")),
+        ("mode", "map.command = 'pactfs cat --at v1 /ada/ref && pactfs chmod 644 /ada/ref'".to_owned()),
+    ] {
+        run = format!("pactfs --cluster ada.toml job run {}", rig.spec(name, "/in", &stages));
+        check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
+    }
+    check_says(&rig.refused(&format!("pactfs chmod 0 /ada/ref; {run}")), &["has changed"]);
+}
+
+#[test]
+fn a_job_is_stale_once_its_tasks_would_be_let_into_what_a_link_in_a_snapshot_leads_to() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /refs/a; pactfs ln -s refs/a /current; pactfs snapshot create v1");
+    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs cat --at v1 /current || echo none'");
+    let run = format!("pactfs --cluster ada.toml job run {spec}");
+    for change in ["600 /refs/a", "644 /refs/a", "700 /refs", "755 /refs"] {
+        check_says(&rig.sh(&format!("{run} --again; {run}")), &["up to date"]);
+        check_says(&rig.refused(&format!("pactfs chmod {change}; {run}")), &["/current in the snapshot v1"]);
+    }
+}
+
+#[test]
+fn a_job_is_stale_if_others_changed_the_mode_of_what_it_then_removed_or_replaced() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; echo x | pactfs put - /tool; echo x | pactfs put - /out/replaced/old");
+    for (name, path, last) in [("removed", "/tool", "pactfs rm /tool"), ("replaced", "/out/replaced/old", "true")] {
+        let stages = format!(
+            "duplicates = false\nreplace = true\nsetup.command = 'pactfs ls -l {path}'\n\
+             map.command = '{FAILPOINT}; failpoint {name}; pactfs ls -l {path}; {last}'"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.arm(name);
+        rig.sh(&format!("pactfs job submit {spec}"));
+        rig.reach(name);
+        rig.sh(&format!("pactfs chmod 700 {path}"));
+        rig.release(name);
+        let said = rig.refused(&format!("pactfs job wait {name}; pactfs job run {spec}"));
+        check_says(&said, &[&format!("{path} has changed its mode")]);
+    }
+}

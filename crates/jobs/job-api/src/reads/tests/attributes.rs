@@ -76,6 +76,14 @@ async fn no_write_of_the_jobs_own_hides_the_attributes_that_a_task_saw() {
         ["cat b | rm-r d", "ln b g", "cat b"],
         ["cat a; put a 7", "set-copies a 2", "cat a"],
         ["set-copies a 2", "set-copies a 3", "cat a"],
+        ["cat a", "chmod a 700", "cat a; rm a"],
+        ["cat a", "set-copies a 2", "cat a; rm a"],
+        ["cat h", "chmod h 700", "cp a h"],
+        ["cat e/a", "chmod e/a 700", "rm-r e"],
+        ["cat d/s/a", "chmod d/s 700", "rm-r d"],
+        ["cat e/a", "chmod e 700", "rm-r e"],
+        ["mkdir f | ls f", "chmod f 700", "ls f; rm f"],
+        ["mkdir t; ln a t/a; cat a; rm-r t", "ln a f; ln a g", "cat a"],
     ] {
         for (story, expected) in [(format!("{first} | !{other} | {then}"), true), (format!("{first} | {then}"), false)]
         {
@@ -83,6 +91,15 @@ async fn no_write_of_the_jobs_own_hides_the_attributes_that_a_task_saw() {
         }
     }
     check_none(wrong);
+}
+
+#[tokio::test]
+async fn links_that_go_with_a_tree_of_the_jobs_own_are_no_change() {
+    for story in
+        ["mkdir t; ln a t/a; cat a; rm-r t", "cat h | mkdir t; mv d/a t/a; rm-r t", "cat h | mkdir t; mv d t/d; rm-r t"]
+    {
+        assert!(!is_stale(story).await, "{story}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,12 @@
+# A job misses links and copies that change only while it runs (open)
+
+**Showed.** A map printed the count of links or copies that another had set, that was set back before the job ended, and the job was up to date.
+It is so too if the change lasts but the job made the file, and if another removes a link while the job removes that file, or [a tree of its own](job-that-tidies-its-hard-links-is-always-stale.md).
+
+**Cause.** Counts are compared only at the job's start and end, and a file that the job made has no start.
+
+**Fix.** None has been tried. Each task would have to record the counts that it found, as it does modes. Tasks link one file side by side, so those of links have no order.
+
+**Test.** [A script](../../bugs/open/job-misses-links-and-copies-that-are-set-back).
+
+**Found by.** An independent test of the fixes to jobs and batch scripts.
