@@ -217,7 +217,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
-| [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later if they are mixed with another's (open) |
+| [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
 | [failed-get-empties-linked-file](failed-get-empties-linked-file.md) | A `get` that failed had emptied the file behind a link |
 | [failed-get-leaves-read-only-draft](failed-get-leaves-read-only-draft.md) | A `get -r` that failed left its draft behind, if the tree had a read-only folder |
@@ -932,7 +932,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
-| [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making a lock on some bytes exclusive, a program cannot overwrite others that it has read again (open) |
+| [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read (open) |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
 | [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |

@@ -1,17 +1,25 @@
-# The writes of a failed `close` commit later if they are mixed with another's (open)
+# The writes of a failed `close` commit later beside another appender (open)
 
 **Showed.** A program appended its record again after `EIO`, and had it twice.
 
-**Cause.** Writes were given up only when the node had no other writer, since a layer mixes all their writes.
+**Cause.** Writes are given up only when the node has no other writer, since a layer mixes all their writes.
 
-**Fixed in part.** A layer records whose each append is, and whether one descriptor has made all its edits. A failed `close` ends the commit that is under way. Once that is known to have aborted, its appends and its own layers are taken out (`withdrawing.rs`).
+**Fixed in part.** A layer records whose each append is. A failed `close` ends the commit that is under way, and once that is known to have aborted its appends are taken out (`withdrawing.rs`).
 
-**Cost.** The node is then no version of the file. Its readers may get `ESTALE`, as when an append lands elsewhere, and so does a later write in place.
+**Cost.** Readers of that node get `ESTALE`, as when an append lands elsewhere.
 
-**Why the rest is open.** Another program may have uncommitted writes too, with either's in place. Those were made on top of the failed ones, and may rest on what it has read of them. Or it has a mapping, whose pages hold them: when they were given up there too, an independent test lost that mapping's later stores. Nor are stores given up beside a descriptor that could have made them. To give all up would lose writes that are promised to outlast an outage.
+**Why the rest is open.** The node is then no version of the file, which would cost a writer in place its accepted writes.
 
-That does not hold for the script's own case, whose other writer cannot read and writes other bytes. To record each patch's editor would part such writes. It was not built.
+**Tried and undone.** From 568c6bf7 a layer recorded whether one descriptor had made all its edits, and was then given up beside an idle writer too. The node diverged, and that writer's later writes in place got `ESTALE`.
+An independent test lost the later stores of a mapping that way. So 0024173a spared nodes that `/proc` showed to be mapped. A second test then found three more faults:
 
-**Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not` and `writes_whose_close_has_failed_are_given_up_beside_any_idle_writer`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
+- A program that mapped the file afterwards lost its stores in silence, with no other client.
+- A ledger that was kept open showed the given-up byte and missed others' appends, so two confirmed entries got one number.
+- The look into `/proc` came after `close` had returned, and a quick retry still committed the writes.
+
+The first two are worse than the bug, and 0.6.0 has neither. A fix must put the idle descriptors back on the committed version, pages and all, and not leave them on none.
+
+**Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
+`anothers_failed_close_costs_a_mapping_nothing` and `anothers_failed_close_costs_an_idle_descriptor_nothing` guard against what was tried.
 
 **Found by.** An independent test of the clients.

@@ -101,7 +101,7 @@ impl Tree {
         must_wait
     }
 
-    async fn commit_layer(self: &Arc<Self>, node: &Arc<Node>, layer: &Layer) -> Result<()> {
+    async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
         yield_before_copying(layer.written_bytes).await;
         let (is_private, doubt) = {
             let state = &mut *node.state.lock();
@@ -130,11 +130,6 @@ impl Tree {
             }
         }
         if node.state.lock().remove_withdrawn() {
-            return Ok(());
-        }
-        if layer.is_given_up {
-            node.state.lock().settled_size = layer.size;
-            self.retire_first_layer(node, layer).await;
             return Ok(());
         }
         let mut resends = 0;
@@ -339,14 +334,18 @@ impl Tree {
         let reader = {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());
-            let reader = state.reader().filter(|_| !state.is_diverged);
-            if let Some(reader) = reader.as_ref().filter(|_| self.is_transaction) {
+            let Some(reader) = state.reader() else {
+                (state.base, state.spill) = (None, None);
+                state.sealed.pop_front();
+                return Ok(());
+            };
+            if self.is_transaction && !state.is_diverged {
                 let stat = Stat { size: layer.size, edits: state.version.edits, ..state.stat.clone() };
-                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), reader, stat)));
+                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), &reader, stat)));
                 state.sealed.pop_front();
                 return Ok(());
             }
-            reader
+            Some(reader).filter(|_| !state.is_diverged)
         };
         if let Some(reader) = reader
             && let Ok(base) = self.pin(&reader).await
@@ -359,19 +358,13 @@ impl Tree {
                 return Ok(());
             }
         }
-        self.retire_first_layer(node, layer).await;
-        Ok(())
-    }
-
-    /// For one that is not to be sent again, and is in no base. Readers need its bytes.
-    async fn retire_first_layer(&self, node: &Node, layer: &Layer) {
-        let is_needed = node.state.lock().reader().is_some();
-        if !is_needed || self.keep_for_readers(node, layer).await.is_err() {
+        if self.keep_for_readers(node, layer).await.is_err() {
+            // It has committed, so only they must fail.
             let state = &mut *node.state.lock();
-            (state.base, state.spill) = (None, None);
-            state.is_retired |= is_needed;
+            (state.base, state.spill, state.is_retired) = (None, None, true);
             state.sealed.pop_front();
         }
+        Ok(())
     }
 
     /// Moves the first layer to the spill.
@@ -380,8 +373,8 @@ impl Tree {
         let spill = if let Some(spill) = spill { spill } else { Arc::new(RwLock::new(Spill::new().await?)) };
         spill.write().await.add(layer).await?;
         let state = &mut *node.state.lock();
-        state.sealed.pop_front();
         state.spill = Some(spill).filter(|_| !state.files.is_empty());
+        state.sealed.pop_front();
         Ok(())
     }
 

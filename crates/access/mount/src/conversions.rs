@@ -3,14 +3,9 @@
 //! A lock on a few bytes may stand for the whole file, or only for them. For the second kind the conversion must reload the rest.
 //! An owner of the first kind relies on what it read before, since it has held its lock throughout. So until it locks other bytes,
 //! or unlocks, it may not write over those that the reload has changed.
-//!
-//! Beneath a lock on the whole file the reload can only have added appends. Those may go once the same descriptor has read them. The
-//! node's pages are dropped, so that we hear of that. It would not do for overwritten bytes, since the kernel reads more than is asked.
 
 use std::ops::Range;
 use std::sync::Arc;
-
-use rangemap::RangeSet;
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
@@ -35,46 +30,32 @@ impl Node {
 }
 
 impl OpenFile {
-    /// Whoever has read the last byte has also seen where the file ends.
-    pub fn note_read(&self, range: &Range<u64>) {
-        if let Some(Conversion { reread: Some(reread), after, .. }) = &mut *self.conversion.lock() {
-            reread.insert(range.start..if range.end < after.size() { range.end } else { u64::MAX });
-        }
-    }
-
     /// For a lock that has been given. `converted` is what the node showed just before its reload, if the owner has had all those
-    /// bytes locked throughout. A `flock` that waited has not. Returns whether the pages must be dropped.
-    pub fn note_lock(&self, owner: Owner, converted: Option<Shown>, is_of_whole_file: bool) -> bool {
+    /// bytes locked throughout. A `flock` that waited has not.
+    pub fn note_lock(&self, owner: Owner, converted: Option<Shown>) {
         let after = self.node.shown();
         let taking = self.node.shared.locks.table.lock().taking(owner);
         match converted.zip(after).zip(taking) {
-            Some(((before, after), _)) if before.moves == after.moves => false,
-            Some(((before, after), taking)) => {
-                let reread = is_of_whole_file.then(RangeSet::new);
-                let (taken_at, before, after) = (taking.tick, before.base, after.base);
-                *self.conversion.lock() = Some(Conversion { owner, taken_at, before, after, reread });
-                is_of_whole_file
-            }
-            None => {
-                *self.conversion.lock() = None;
-                false
+            Some(((before, after), _)) if before.moves == after.moves => {}
+            found => {
+                *self.conversion.lock() = found.map(|((before, after), taking)| Conversion {
+                    owner,
+                    taken_at: taking.tick,
+                    before: before.base,
+                    after: after.base,
+                });
             }
         }
     }
 
     pub async fn check_undoes_nothing(&self, range: Range<u64>) -> Result<()> {
-        let Some(Conversion { owner, taken_at, before, after, reread }) = self.conversion.lock().clone() else {
-            return Ok(());
-        };
+        let Some(Conversion { owner, taken_at, before, after }) = self.conversion.lock().clone() else { return Ok(()) };
         if self.node.shared.locks.table.lock().taking(owner).is_none_or(|taking| taking.tick != taken_at) {
             return Ok(());
         }
         let end = range.end.min(before.size().max(after.size()));
-        let unseen = Vec::from_iter(reread.unwrap_or_default().gaps(&(range.start..end.max(range.start))));
-        let parts = |Range { start, end }: Range<u64>| {
-            (start..end).step_by(COMPARED_BYTES as usize).map(move |start| start..end.min(start + COMPARED_BYTES))
-        };
-        for part in Vec::from_iter(unseen.into_iter().flat_map(parts)) {
+        for start in (range.start..end).step_by(COMPARED_BYTES as usize) {
+            let part = start..end.min(start + COMPARED_BYTES);
             if before.read(part.clone()).await? != after.read(part).await? {
                 tracing::warn!("a write is refused, since another client has changed those bytes under its lock");
                 return Err(FuseError::STALE);

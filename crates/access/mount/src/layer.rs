@@ -89,10 +89,6 @@ pub struct Layer {
     pub begun: Instant,
     /// If so it can be committed at the file's true end, whatever others have done.
     pub only_appends: bool,
-    /// The open file that has made all its edits, if one has.
-    pub sole_editor: Option<FileHandle>,
-    /// Whether that file's `close` has failed, so that it must not commit.
-    pub is_given_up: bool,
     /// Whether its last edit was an append, of which more may be on its way.
     pub ends_in_append: bool,
     /// The session of a lock on some file, under which it was edited. It commits only while that lasts.
@@ -124,8 +120,6 @@ impl Layer {
             author,
             begun: Instant::now(),
             only_appends: true,
-            sole_editor: None,
-            is_given_up: false,
             ends_in_append: false,
             fence: None,
             has_chosen_time: false,

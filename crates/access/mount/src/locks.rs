@@ -14,7 +14,6 @@ use pactfs_types::open_files::{Lock, LockKind};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::call::Call;
-use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fence;
 use crate::lock_table::{Owner, Taking};
@@ -125,10 +124,7 @@ impl Tree {
             self.reduce(asked, &kept).await;
             self.outwait(request, asked, obstacle?, process, waits).await?;
         };
-        let is_of_whole_file = asked.range.start == 0 && asked.range.end > i64::MAX as u64;
-        if asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction), is_of_whole_file) {
-            _ = self.door.visit(node, Errand::Purge).await;
-        }
+        asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
         if !self.max_age.is_zero() {
             self.forget_listings();
         }

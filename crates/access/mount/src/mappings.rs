@@ -66,7 +66,7 @@ impl Tree {
     }
 
     /// In doubt it is. One that is read-only counts, since `mprotect` can change that.
-    pub async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
+    async fn is_mapped(&self, node: &Node, storers: &[Opener]) -> bool {
         let Some(mut openers) = storers.iter().map(|it| it.process).collect::<Option<Vec<_>>>() else { return true };
         openers.dedup();
         let shown = self.door.kernel_file(node.inode);

@@ -8,7 +8,6 @@ use fuser::LockOwner;
 use pactfs_client::LockHolder;
 use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
 
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
@@ -46,8 +45,6 @@ pub struct Conversion {
     pub taken_at: u64,
     pub before: Arc<Base>,
     pub after: Arc<Base>,
-    /// For a lock on the whole file: what the kernel has since read by this open file.
-    pub reread: Option<RangeSet<u64>>,
 }
 
 impl Deref for OpenFile {

@@ -374,7 +374,7 @@ impl Tree {
         let node = &file.node;
         if file.access.write {
             if file.has_failed_to_close() && node.state.lock().has_writers() {
-                self.withdraw_closed(file).await;
+                self.withdraw_closed(file);
             }
             let is_given_up = {
                 let state = node.state.lock();

@@ -35,7 +35,6 @@ impl Tree {
             let layers = Vec::from_iter(state.layers().flat_map(|layer| layer.patches_in(&range)));
             (range, state.base.clone(), state.spill.clone(), layers)
         };
-        file.note_read(&range);
         let mut patches = match spill {
             Some(spill) => spill.read().await.patches_in(&range).await?,
             None => Vec::new(),

@@ -1,14 +1,12 @@
-//! Taking one descriptor's writes back, and committing those of the others.
+//! Taking one descriptor's appends back, and committing those of the others.
 //!
 //! The appenders of a node share its layers. One whose `close` has failed, or whose user has been revoked, must commit nothing more,
 //! and that must cost the others nothing. Their appends then land earlier than the node shows them, so it is no version of the
-//! file any more. That would lose the writes in place that it has accepted from others, so this is only for nodes that have none. Later
-//! ones are refused. The descriptor's own writes in place can be taken back if they have their layers to themselves.
+//! file any more. That would lose writes in place, so this is only for nodes that can have none.
 
 use std::sync::Arc;
 
 use crate::fault::FuseError;
-use crate::layer::Layer;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::state::State;
@@ -25,12 +23,8 @@ impl State {
         if withdrawn.is_empty() {
             return false;
         }
-        let mut has_displaced = false;
-        for layer in self.sealed.iter_mut().map(Arc::make_mut).chain(&mut self.open) {
-            layer.is_given_up |= !layer.only_appends && layer.sole_editor.is_some_and(|it| withdrawn.contains(&it));
-            has_displaced |= !layer.is_given_up && layer.remove_appends_of(&withdrawn);
-        }
-        if has_displaced {
+        let layers = self.sealed.iter_mut().map(Arc::make_mut).chain(&mut self.open);
+        if layers.fold(false, |found, layer| layer.remove_appends_of(&withdrawn) | found) {
             self.diverge_at(self.settled_size);
         }
         true
@@ -39,33 +33,17 @@ impl State {
 
 impl Tree {
     /// For a file that is being released after a failed `close`, beside other writers.
-    pub async fn withdraw_closed(&self, file: &OpenFile) {
-        // A mapping has the bytes in its pages, and could not be told that its stores are refused.
-        let storers = {
-            let state = file.node.state.lock();
-            let would_diverge = state.setback.is_some() && !state.is_only_appended_to();
-            Vec::from_iter(state.files.iter().filter(|it| would_diverge && it.may_store()).cloned())
-        };
-        if !storers.is_empty() && self.is_mapped(&file.node, &storers).await {
-            return;
-        }
+    pub fn withdraw_closed(&self, file: &OpenFile) {
         let fault = {
             let state = &mut *file.node.state.lock();
-            let is_own = |layer: &Layer| layer.sole_editor == Some(file.handle);
-            let has_writes = state.layers().any(|layer| is_own(layer) || layer.appenders().any(|it| it == file.handle));
-            let can_part = state.is_dirty() && state.layers().all(|layer| layer.only_appends || is_own(layer));
-            let Some((_, fault)) = state.setback.filter(|_| has_writes && can_part) else { return };
-            if !state.is_only_appended_to() {
-                state.seal();
-                state.diverge();
-                (state.has_given_way, state.has_new_pages) = (true, true);
-            }
+            let has_appends = state.layers().any(|layer| layer.appenders().any(|it| it == file.handle));
+            let Some((_, fault)) = state.setback.filter(|_| has_appends && state.is_only_appended_to()) else { return };
             state.withdrawn.push(file.handle);
             fault
         };
         file.node.given_up.notify_waiters();
         self.losses.add(file.node.clone(), fault);
-        self.note_failure("write to", &file.node, fault);
+        self.note_failure("append to", &file.node, fault);
     }
 
     /// Returns false, and does nothing, unless that spares another user's appends.

@@ -55,8 +55,6 @@ pub enum Edit {
 struct Author<'a> {
     file: &'a Opener,
     fence: Option<&'a LockHolder>,
-    /// Whether it is a write-back, which may have anybody's stores.
-    stores: bool,
 }
 
 impl Tree {
@@ -234,10 +232,9 @@ impl Tree {
     }
 
     fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit, fence: Option<LockHolder>) -> Result<()> {
-        let stores = matches!(edit, Edit::WriteBack { .. });
         let mut guard = file.node.state.lock();
         let state = &mut *guard;
-        state.is_told |= state.loss.is_some() && !stores;
+        state.is_told |= state.loss.is_some() && !matches!(edit, Edit::WriteBack { .. });
         state.check_no_loss()?;
         self.check_not_ended()?;
         if self.is_ending.load(Ordering::SeqCst) && edit.appends_to(state) && !state.may_be_within_append() {
@@ -249,7 +246,7 @@ impl Tree {
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
-        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log), stores };
+        let by = Author { file, fence: fence.as_ref().filter(|_| !state.is_log) };
         match edit {
             Edit::Write { offset, data, .. } if offset > FILE_BYTES_MAX - data.len() as u64 => {
                 return Err(FuseError(Errno::EFBIG));
@@ -297,13 +294,8 @@ impl Tree {
             state.seal();
         }
         let (size, time_ns) = (state.stat.size, now_ns());
-        let may_be_anothers = by.stores && state.files.iter().any(|it| it.may_store() && it.handle != by.file.handle);
-        let layer = state.open.get_or_insert_with(|| {
-            let mut layer = Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers);
-            layer.sole_editor = Some(by.file.handle);
-            layer
-        });
-        layer.sole_editor.take_if(|editor| *editor != by.file.handle || may_be_anothers);
+        let layer =
+            state.open.get_or_insert_with(|| Layer::new(self.tick(), by.file.grip.clone(), size, &self.buffers));
         if layer.fence.is_none() {
             layer.fence = by.fence.cloned();
         }

@@ -224,22 +224,33 @@ fn nor_is_it_put_in_place_by_a_copy_after_another_client_has_written_to_it() {
 }
 
 #[test]
-fn writes_whose_close_has_failed_are_given_up_beside_any_idle_writer() {
+fn anothers_failed_close_costs_an_idle_descriptor_nothing() {
     let program = r#"
-        import concurrent.futures
-        cases = [(os.O_APPEND, os.O_RDWR), (0, os.O_WRONLY | os.O_APPEND), (os.O_TRUNC, os.O_RDWR | os.O_APPEND), (0, os.O_RDWR)]
-        sh("for name in 0 1 2 3; do printf 0 > here/$name; done")
-        idle = [os.open(f"here/{name}", flags) for name, (_, flags) in enumerate(cases)]
+        import concurrent.futures, ctypes
+        sh("for name in ledger mapped; do printf 00 > here/$name; done")
+        ledger, mapped = os.open("here/ledger", os.O_RDWR | os.O_APPEND), os.open("here/mapped", os.O_RDWR)
         def write(name):
-            os.write(file := os.open(f"here/{name}", os.O_WRONLY | cases[name][0]), b"XX")
+            os.write(file := os.open(f"here/{name}", os.O_WRONLY), b"X")
             return attempt(os.close, file)
         sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
-        print(*concurrent.futures.ThreadPoolExecutor(4).map(write, range(4)))
+        print(*concurrent.futures.ThreadPoolExecutor(2).map(write, ["ledger", "mapped"]))
         sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; echo | pactfs put - /back")
-        for name, file in enumerate(idle):
-            print(attempt(os.write, file, b"1"), attempt(os.close, file), open(f"there/{name}").read())"#;
+        os.fsync(ledger), os.fsync(mapped)
+
+        sh("flock there/lock sh -c 'printf 1 >> there/ledger'")
+        fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
+        print(os.pread(ledger, 9, 1))
+
+        # Python's own mmap asks for the size first, which drops the page.
+        os.read(mapped, 1)
+        libc, size = ctypes.CDLL(None), ctypes.c_size_t(2)
+        libc.mmap.restype = ctypes.c_void_p
+        start = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, mapped, ctypes.c_long(0))
+        ctypes.memmove(start + 1, b"M", 1)
+        libc.munmap(ctypes.c_void_p(start), size)
+        print(attempt(os.close, mapped), open("there/mapped").read()[1:])"#;
     let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
-    assert_eq!(said, "EIO EIO EIO EIO\nESTALE None 0\n1 None 01\n1 None 01\nESTALE None 0\n");
+    assert_eq!(said, "EIO EIO\nb'01'\nNone M\n");
 }
 
 #[test]

@@ -404,22 +404,21 @@ fn a_wal_database_confirms_no_row_whose_last_frame_is_refused_after_the_kernel_h
 }
 
 #[test]
-fn a_converted_lock_may_cut_off_appends_that_it_has_read() {
+fn a_converted_lock_undoes_nothing_that_only_the_kernel_has_read_again() {
     let program = r#"
         for reads in False, True:
             fcntl.flock(spool := open("here/f", "a+b", 0), fcntl.LOCK_SH)
             sh("printf 2 >> there/f")
             fcntl.flock(spool, fcntl.LOCK_EX)
-            print(reads and os.pread(spool.fileno(), 9, 0), attempt(spool.truncate, 0))
+            print(reads and os.pread(spool.fileno(), 1, 0), attempt(spool.truncate, 0))
             spool.close()
         sh("printf ...0 > here/f")
         fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
         sh("printf 5 | pactfs write --offset 3 /f")
         fcntl.lockf(file, fcntl.LOCK_EX, 1)
-        # The kernel reads more than this.
         print(os.pread(file, 1, 0), attempt(os.pwrite, file, b"1", 3))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "False ESTALE\nb'022' 0\nb'.' ESTALE\n");
+    assert_eq!(said, "False ESTALE\nb'0' ESTALE\nb'.' ESTALE\n");
 }
 
 #[test]
