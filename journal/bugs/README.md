@@ -25,7 +25,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
-| [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite failed its mount's readers |
+| [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite fails its mount's readers (open) |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |

@@ -1,13 +1,16 @@
-# An append after another client's overwrite failed its mount's readers
+# An append after another client's overwrite fails its mount's readers (open)
 
 **Showed.** Seed 3 of the mount's model died as it read a mapping. Another client had overwritten part of the file, and the reader's own mount then appended. A script gets `ESTALE` from `read` in the same way.
+The guide allows that only if the append lands elsewhere than it was shown.
 
-**Cause.** The node's readers were broken off whenever the file's version had changed, even if its size had not.
+**Cause.** By reading, `commit_layer` calls `diverge_at` whenever the file's version has changed, even if its size has not.
 
-**Fix.** If the size is the same, the append is sent again for that version. If that is overtaken too, it goes to the true end as before, so it never starves.
+**Tried and undone.** In 568c6bf7 the append was sent again for the newest version if the size was the same, and the readers read on. But the node was then no version of the file, so it neither followed later appends nor broke off.
+An independent test had a lock file's holder miss another mount's entry that way, and two confirmed entries got one number. 0.6.0 gives `ESTALE` there, and a wrong answer is worse than an error.
 
-**Cost.** One more request for each such commit, while the node has readers.
+**Left to try.** Such a node could also be broken off once the file is longer than it.
 
-**Test.** `mount::appends::an_append_after_anothers_overwrite_fails_readers_only_once_it_lands_elsewhere`. The mount's model excuses this case no more.
+**Test.** `bugs/open/append-after-overwrite-fails-readers`. The model passes over this case, in `is_displaced`.
+`mount::appends::a_ledger_that_is_appended_to_after_anothers_overwrite_misses_no_entry_in_silence` guards against what was tried.
 
 **Found by.** The mount's model, once it [excused less](../reviews/strict-checks.md).

@@ -74,7 +74,8 @@ class File:
             handle.has_missed_rival |= not is_local
             if writer.appends and writer.is_outdated:
                 if is_local and handle.reads:
-                    is_displaced = any(len(it) != len(old) for it in handle.may_show & writer.may_show)
+                    # Only another length displaces it. Compare those once `append-after-overwrite-fails-readers` is fixed.
+                    is_displaced = any(it != old for it in handle.may_show & writer.may_show)
                     handle.may_break_off |= handle.is_outdated and writer.has_missed_rival and is_displaced
                     handle.allow_appended(new[len(old) :])
             elif handle in sharing:

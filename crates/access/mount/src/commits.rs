@@ -138,13 +138,7 @@ impl Tree {
             if is_diverged && !layer.only_appends {
                 return Err(self.lose_to(node, FuseError::STALE));
             }
-            let version = self.version_to_append_to(node, layer).await?;
-            if node.state.lock().is_about_to_break_off() {
-                return Ok(());
-            }
-            let expect =
-                |path: &FsPath| version.map(|_| Op::ExpectOpen { path: path.clone(), inode: node.inode, version });
-            let (txn, sent) = self.send(node, layer, expect).await;
+            let (txn, sent) = self.send(node, layer, |_| None).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
             {
                 let state = &mut *node.state.lock();
@@ -159,14 +153,11 @@ impl Tree {
             }
             let holder = node.shared.locks.holder(&layer.author.tenant);
             match error.kind {
-                // Appends do not contend with a writer that keeps overtaking them.
-                ErrorKind::Exists if version.is_some() => {
-                    let state = &mut *node.state.lock();
-                    state.diverge_at(state.settled_size);
-                    return Ok(());
-                }
                 ErrorKind::Exists if layer.only_appends && !is_diverged => {
-                    node.state.lock().diverge();
+                    {
+                        let state = &mut *node.state.lock();
+                        state.diverge_at(state.settled_size);
+                    }
                     return Ok(());
                 }
                 ErrorKind::NotFound if node.state.lock().give_up_log() => return Ok(()),
@@ -199,27 +190,6 @@ impl Tree {
                 _ => return Err(self.lose_to(node, error.into())),
             }
         }
-    }
-
-    /// For appends whose node is no version of the file any more: the newest, if they would land where they were shown.
-    async fn version_to_append_to(&self, node: &Node, layer: &Layer) -> Result<Option<FileVersion>> {
-        let (is_read, size) = {
-            let state = node.state.lock();
-            if !state.is_diverged || state.sound_size.is_some() {
-                return Ok(None);
-            }
-            (state.reader().is_some(), state.settled_size)
-        };
-        // Appends that land where they were shown have misled no reader, whatever has been overwritten before them.
-        if is_read && !self.is_transaction {
-            match layer.author.tenant.files.lstat(&layer.author.path).await {
-                Ok(newest) if newest.size == size => return Ok(Some(newest.file_version())),
-                Err(error) if error.kind == ErrorKind::Unavailable => return Err(self.set_back(node, error.into())),
-                _ => {}
-            }
-        }
-        node.state.lock().diverge_at(size);
-        Ok(None)
     }
 
     /// `first` may give edits to make before the layer's. Also gives its transaction, if it had one of its own.

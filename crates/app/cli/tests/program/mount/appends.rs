@@ -157,13 +157,14 @@ fn a_rename_tears_no_append() {
 }
 
 #[test]
-fn an_append_after_anothers_overwrite_fails_readers_only_once_it_lands_elsewhere() {
+fn a_ledger_that_is_appended_to_after_anothers_overwrite_misses_no_entry_in_silence() {
     let program = r#"
-        reader, log = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY | os.O_APPEND)
-        for change in "--offset 0", "--offset 1", "--append":
-            sh(f"printf X | pactfs write {change} /f")
-            os.write(log, b"1"), os.fsync(log)
-            print(attempt(os.pread, reader, 9, 0), open("there/f").read())"#;
+        ledger = os.open("here/f", os.O_RDWR | os.O_APPEND)
+        sh("printf X | pactfs write --offset 0 /f")
+        os.write(ledger, b"1"), os.fsync(ledger)
+        sh("flock there/lock sh -c 'printf 2 >> there/f'")
+        fcntl.flock(lock := open("here/lock", "w"), fcntl.LOCK_EX)
+        print(attempt(os.pread, ledger, 9, 1), open("there/f").read())"#;
     let Some(said) = super::said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "b'01' X1\nb'011' XX1\nESTALE XX1X1\n");
+    assert_eq!(said, "ESTALE X12\n");
 }
