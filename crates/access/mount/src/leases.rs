@@ -296,16 +296,17 @@ impl Tree {
     fn may_give_up(self: &Arc<Self>, node: &Arc<Node>) -> bool {
         let (now, is_needed, versions) = (Instant::now(), self.is_needed(node, None), self.versions_of(node));
         let is_idle = versions.iter().all(|version| version.state.lock().busy_until <= now);
+        let last_opened_at = versions.iter().filter_map(|version| version.state.lock().last_storer_opened_at()).max();
         let mut tenure = node.shared.tenure.lock();
         let Some(tenure) = tenure.as_mut() else { return false };
         if !is_needed {
             return tenure.kept_until <= now;
         }
         match (tenure.is_recalled && is_idle, tenure.emptying) {
-            (false, Emptying::Done) => tenure.emptying = Emptying::NotBegun,
+            (false, Emptying::Done { .. }) => tenure.emptying = Emptying::NotBegun,
             (false, _) | (true, Emptying::UnderWay) => {}
             (true, Emptying::NotBegun) => {
-                let (tree, node) = (self.clone(), node.clone());
+                let (tree, node, begun_at) = (self.clone(), node.clone(), self.tick());
                 tenure.emptying = Emptying::UnderWay;
                 tokio::spawn(async move {
                     // Not an older version's appends, which may be waiting for this very lease.
@@ -322,14 +323,14 @@ impl Tree {
                         true
                     };
                     let is_free = join_all(in_place.map(vacate)).await.into_iter().all(|is_free| is_free);
-                    let emptying = if is_free { Emptying::Done } else { Emptying::NotBegun };
+                    let emptying = if is_free { Emptying::Done { begun_at } } else { Emptying::NotBegun };
                     node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = emptying);
                     tree.lease_news.notify_one();
                 });
             }
-            (true, Emptying::Done) => {
+            (true, Emptying::Done { begun_at }) => {
                 tenure.emptying = Emptying::NotBegun;
-                return true;
+                return last_opened_at < Some(begun_at);
             }
         }
         false

@@ -25,6 +25,11 @@ fn may_store_unlocked(file: &Opener) -> bool {
 }
 
 impl State {
+    /// The tick of the last open whose mapping would keep the lease. A handle is the tick of its open.
+    pub fn last_storer_opened_at(&self) -> Option<u64> {
+        self.files.iter().filter(|it| self.is_secured && may_store_unlocked(it)).map(|it| it.handle.0).max()
+    }
+
     fn may_be_mapped_late(&self) -> bool {
         self.has_given_way && !self.is_secured && !self.is_private && self.files.iter().any(may_store_unlocked)
     }

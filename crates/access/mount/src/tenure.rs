@@ -29,5 +29,8 @@ pub enum Hold {
 pub enum Emptying {
     NotBegun,
     UnderWay,
-    Done,
+    /// It says nothing of the files that were opened after this tick.
+    Done {
+        begun_at: u64,
+    },
 }

@@ -145,6 +145,31 @@ fn a_mapping_keeps_the_lease_if_an_orphan_has_it_or_it_could_be_made_writable() 
     assert_eq!(said, "EBUSY\nEBUSY\n");
 }
 
+/// If the search ends before the second open, that gets the other's version, which is as good.
+#[test]
+fn a_mapping_keeps_the_lease_if_its_file_is_opened_during_a_search_for_mappings() {
+    let program = r#"
+        import time
+        slow_to_search = """if True:
+            import mmap, os
+            # Otherwise its parent would be searched too, as a possible orphan of its.
+            open("/proc/self/comm", "w").write("idler")
+            many = [mmap.mmap(-1, 1) for _ in range(30000)]
+            for _ in range(12):
+                os.fork() or os._exit(len(os.read(0, 1)))
+            idle = open("there/f", "r+b")
+            print(flush=True), os.read(0, 1)"""
+        idler = subprocess.Popen([sys.executable, "-c", slow_to_search], stdin=-1, stdout=-1)
+        idler.stdout.readline()
+        writer = subprocess.Popen("printf 2 1<> here/f", shell=True)
+        time.sleep(0.5)
+        pages = mmap.mmap(os.open("there/f", os.O_RDWR), 1)
+        print((writer.wait() == 0) == (pages[:] == b"2"))
+        idler.communicate()"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
+    assert_eq!(said, "True\n");
+}
+
 #[test]
 fn a_mapping_of_a_read_only_descriptor_keeps_no_lease() {
     let program = r#"
