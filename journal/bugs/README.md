@@ -491,6 +491,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |
 | [new-file-cannot-be-read](new-file-cannot-be-read.md) | A new file could not be read if another mount removed it at once |
 | [new-job-after-joined-submit-uses-old-reference](new-job-after-joined-submit-uses-old-reference.md) | A new job after a joined `submit` used an old reference |
+| [new-mapping-loses-its-lease-to-an-old-search](new-mapping-loses-its-lease-to-an-old-search.md) | A new mapping lost its lease to a search that had begun before its file was opened |
 | [new-mode-leaves-job-up-to-date](new-mode-leaves-job-up-to-date.md) | A job stayed up to date when a file that it had archived got another mode |
 | [new-parent-of-output-hides-new-files](new-parent-of-output-hides-new-files.md) | A job was up to date though a fresh run would read new files in a folder that it had made |
 | [new-scratch-disk-hands-on-accounts](new-scratch-disk-hands-on-accounts.md) | A new scratch disk handed one user's account to the next |
@@ -538,6 +539,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
+| [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` fails while its own mount moves a folder above the link (open) |
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-leaves-version-unchanged](own-write-leaves-version-unchanged.md) | A transaction's own write left the file's version unchanged |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
@@ -597,6 +599,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
+| [reader-of-a-grown-file-fails-when-another-leaves-a-group](reader-of-a-grown-file-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader of a file that has grown fails when another user leaves a group (open) |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [readers-copy-codes-a-file-that-has-no-policy](readers-copy-codes-a-file-that-has-no-policy.md) | A reader's copy got a file coded after its owner had dropped the policy |
 | [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decoded somebody else's coded file |
