@@ -24,6 +24,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [all-users-reader-fails-when-another-leaves-a-group](all-users-reader-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader failed when another user left a group |
 | [all-users-watch-shows-a-closed-folders-names](all-users-watch-shows-a-closed-folders-names.md) | With `--all-users`, a watch shows the names in a closed folder (open) |
 | [anothers-append-hides-own-writes](anothers-append-hides-own-writes.md) | Somebody else's append hid from a resumed job that `data` showed its own writes |
+| [anothers-snapshots-stop-a-user-with-jobs](anothers-snapshots-stop-a-user-with-jobs.md) | Another's snapshots stopped a user who had jobs waiting |
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
 | [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite fails its mount's readers (open) |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
@@ -233,6 +234,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failing-user-database-turns-owners-into-numbers](failing-user-database-turns-owners-into-numbers.md) | A failing user database turned owners into numbers |
 | [failover-leaves-fates-behind](failover-leaves-fates-behind.md) | A failover could leave the records of removed files behind |
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
+| [failover-refuses-a-user-on-a-roomy-cluster](failover-refuses-a-user-on-a-roomy-cluster.md) | A restart or a failover had a user refused for their snapshots, on a cluster with room |
 | [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolonged a dead mount's lease |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
@@ -299,6 +301,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-log-jams-a-wal-database](full-log-jams-a-wal-database.md) | A log that could not commit jammed a WAL database |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
+| [full-namenodes-make-others-wait-in-vain](full-namenodes-make-others-wait-in-vain.md) | Full namenodes made others wait 20 s to be refused |
 | [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
 | [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
@@ -511,6 +514,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-news-of-a-full-disk-fails-a-stream](old-news-of-a-full-disk-fails-a-stream.md) | A write failed for want of room that had just been found again |
 | [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
+| [old-tombstones-fill-the-namenodes](old-tombstones-fill-the-namenodes.md) | Deleting a snapshot of long links that 0.6.0 removed can fill small namenodes (open) |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [older-exception-saves-half-a-text-file](older-exception-saves-half-a-text-file.md) | An older exception saved half a file beneath another's text layer |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
@@ -762,6 +766,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
 | [second-pass-outlasts-its-timeout](second-pass-outlasts-its-timeout.md) | A second `import` or `export` waited out an outage for every file |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
+| [secrets-replaced-at-a-rollback-revive-keys](secrets-replaced-at-a-rollback-revive-keys.md) | New secrets at a rollback revived revoked keys |
 | [seek-stops-within-large-append](seek-stops-within-large-append.md) | A seek to the end can stop within another client's large append |
 | [sendfile-can-copy-padding](sendfile-can-copy-padding.md) | `sendfile` can copy the padding of a file's last page |
 | [sendfile-from-data-hangs-worker](sendfile-from-data-hangs-worker.md) | Tasks that sent files of `data` to stdout with `sendfile` hung their worker past `kill -9` |
@@ -909,6 +914,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
 | [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
+| [two-datanodes-shut-a-user-out](two-datanodes-shut-a-user-out.md) | During a rollback, two datanodes can shut a user out (open) |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
 | [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |
 | [two-s3-servers-share-one-alert](two-s3-servers-share-one-alert.md) | Two targets with one address shared one alert |

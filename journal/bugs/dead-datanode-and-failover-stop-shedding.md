@@ -1,6 +1,6 @@
 # A dead datanode and a failover stop all shedding (open)
 
-**Showed.** If the coordinator changes between a datanode's death and its being written off, full datanodes go on refusing writes, and no scheduled snapshot is shed.
+**Showed.** If the coordinator changes between a datanode's death and its being written off, full datanodes go on refusing writes, and no scheduled snapshot is shed. By reading, [the bound on what a user's snapshots keep](snapshots-fill-the-disks-past-a-quota.md) is off then too.
 
 **Cause.** [Its room is recorded](one-dead-datanode-stops-all-shedding.md) only when it is written off, and the new coordinator has never heard it. To guess could delete snapshots for no need.
 

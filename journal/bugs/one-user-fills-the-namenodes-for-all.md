@@ -5,7 +5,7 @@
 **Cause.** Room went to whoever came first, and at the reserve all were refused alike.
 
 **Fix.** The first quarter of the reserve is shared by dynamic thresholds: a user may take up to an eighth as much as is then left. One who fills the disks stops at a ninth of it. Accounts are cut down to what the disks show, the smallest first, so rewriting soon costs nothing. The share is small on small disks: beside a filler on 64 MiB, 57% of another user's overwrites at 38 a second were refused.
-Whatever was accepted before still is. A user who has taken less than another waits up to 20 s for room, before being refused.
+Whatever was accepted before still is. A user who has taken less than another [waits for that to be flushed](full-namenodes-make-others-wait-in-vain.md), before being refused.
 
 **Tried.** An eighth of the reserve, of which each might take half of what was left. A copy of 1,000 names counted four times its charge until it was flushed, so another user was still refused for a second.
 

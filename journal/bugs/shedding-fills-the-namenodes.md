@@ -9,11 +9,12 @@ It took no shedding and no full disk. The first guess, pruning, was wrong: forge
 
 **Fix.** A tombstone leaves out the target, since only rights are read from it. Forgetting tombstones counts each KiB as a row, and so does taking a link apart, as for notes. No layout changes.
 In the script, 17.4 MiB of 48 stay free, and 46.4 MiB of 128.
+A tombstone also holds each closed folder above its name, which can come to 4 KiB. Taking apart 2,500 such names filled a disk of 48 MiB, so those count by the KiB too.
 
-**What is left.** Tombstones that 0.6.0 has stored are still large. With 12 MiB free, forgetting 1,033 of them left 572 KiB: the store could be flushed, but writes were refused.
+**What is left.** [Tombstones that 0.6.0 has stored](old-tombstones-fill-the-namenodes.md) are still large. Whether a removal by name is charged enough for its tombstone has not been tried.
 
 **Cost.** A tree of long links is taken apart in up to 2.5 times as many rounds.
 
-**Test.** `a_tombstone_holds_no_copy_of_a_links_target`, `taking_a_tree_apart_counts_each_kib_of_a_links_target_as_a_row` and `forgetting_tombstones_counts_each_kib_of_them_as_a_row`.
+**Test.** `a_tombstone_holds_no_copy_of_a_links_target`, `taking_a_tree_apart_counts_each_kib_of_a_links_target_as_a_row`, `taking_a_tree_apart_counts_each_kib_of_the_tombstones_that_it_leaves_as_a_row` and `forgetting_tombstones_counts_each_kib_of_them_as_a_row`.
 
 **Found by.** An independent test of the fixes to the namenodes.

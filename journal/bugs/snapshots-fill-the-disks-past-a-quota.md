@@ -12,7 +12,7 @@ Nothing is counted until so much is pinned in all, so a cluster with room is as 
 | Refuse further snapshots. | It stops that user's backups, and open transactions pin as much. |
 | Count what pins keep in the usage. | Removing a file would no longer give its usage back, which is promised. |
 
-**Cost.** While so much is pinned, counting takes up to a tenth of a thread. What others' snapshots keep of a user's files is not bounded, so two users together can still fill the disks. A datanode that is down counts as having the others' average room. At first it suspended the rule, which an independent test of the fix showed to undo it.
+**Cost.** While so much is pinned, counting takes up to a tenth of a thread. What others' snapshots keep of a user's files is not bounded, so two users together can still fill the disks. A datanode that is down counts with [the room that it last had](failover-refuses-a-user-on-a-roomy-cluster.md). At first it suspended the rule, which an independent test of the fix showed to undo it.
 
 **Test.** `snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota`.
 

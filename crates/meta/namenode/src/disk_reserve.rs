@@ -161,7 +161,7 @@ impl DiskReserve {
     pub fn is_worth_waiting_for(&self, transaction: &Transaction, pins: &Pins) -> bool {
         let awaits_flush = || match transaction.only_frees() {
             true => !self.upkeep.lock().unflushed_pinned.is_empty(),
-            false => self.last_room.lock().is_outdone(&transaction.user().name, cost(transaction)),
+            false => self.last_room.lock().is_outdone(&transaction.user().name, cost(transaction), self.host.now()),
         };
         self.is_short_for(transaction, pins) && (self.may_find_room.load(Ordering::Relaxed) || awaits_flush())
     }
@@ -181,7 +181,7 @@ impl DiskReserve {
 
     pub fn charge_growth(&self, user: &User, row_bytes: usize) {
         if !user.is_node() && self.is_short_of(row_bytes) {
-            self.last_room.lock().take(&user.name, row_bytes as i64 * DISK_BYTES_PER_BYTE);
+            self.last_room.lock().take(&user.name, row_bytes as i64 * DISK_BYTES_PER_BYTE, self.host.now());
         }
         self.charge_bytes(row_bytes);
     }

@@ -7,7 +7,8 @@
 //!
 //! A store that was rolled back lacks some too. But namenodes sign each revocation, so any datanode can prove it to them at any
 //! time, and none can make one up. While the rollback is pending this namenode turns those users away, and tells no other node.
-//! Otherwise the coordinator commits them again. Before format 7 datanodes store no proofs, so the word of two counts during a rollback.
+//! Otherwise the coordinator commits them again. During a rollback the word of two counts as well, since datanodes store no proofs
+//! before format 7, and new secrets make those that they have worthless.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use pactfs_net::RevocationList;
 use pactfs_store::Store;
 use pactfs_types::accounts::{Revocations, check_account_name};
 use pactfs_types::ticket::Key;
-use pactfs_types::{Error, Format, Identity, KeyGeneration, NodeName, Role, User};
+use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role, User};
 use parking_lot::{Mutex, RwLock};
 
 use crate::registry;
@@ -31,7 +32,7 @@ pub(crate) struct StoredRevocations {
     recorded: Mutex<Revocations>,
     /// What datanodes have proved beyond that.
     proved: Mutex<Revocations>,
-    /// Before format 7, what each knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
+    /// What each knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
     claimed: Mutex<BTreeMap<String, Revocations>>,
     /// The users whom accepting the pending rollback would revoke.
     suspended: RwLock<BTreeSet<String>>,
@@ -86,7 +87,7 @@ impl StoredRevocations {
     /// What the rows have yet to revoke.
     pub fn unrecorded(&self) -> Revocations {
         let (view, mut known) = (ReadView::newest(&self.store), self.proved.lock().clone());
-        if view.format_in_force() < Some(Format(7)) && pactfs_block_manager::is_rollback_pending(view) {
+        if pactfs_block_manager::is_rollback_pending(view) {
             known.merge(self.claimed_twice());
         }
         self.less_recorded(known)

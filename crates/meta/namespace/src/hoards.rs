@@ -1,6 +1,7 @@
 //! How much of what they have removed or overwritten each user keeps, by pins that they could give up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pactfs_store::Store;
 use pactfs_types::Position;
@@ -12,16 +13,19 @@ use crate::rows::view::ReadView;
 
 const PAGE: usize = 4096;
 
-/// By user, the bytes of the blocks that no file has now, and that their own pins show in their own files. Those pins are their
+/// By user, the bytes of the blocks that no file has now, and that their own pins keep of their own files. Those pins are their
 /// snapshots, their jobs', and the `transactions` given. It reads every superseded version.
-pub fn hoarded_bytes(store: &Store, transactions: Vec<(String, Position)>) -> BTreeMap<String, u64> {
+pub fn hoarded_bytes(store: &Store, transactions: Vec<(String, Arc<Snapshot>)>) -> BTreeMap<String, u64> {
     let (view, end) = (ReadView::newest(store), store.applied());
-    let named = view.named_pins().filter(|pin| pin.schedule.is_none());
-    let mut by_user = BTreeMap::<String, BTreeSet<Position>>::new();
-    for (user, position) in named.map(|pin| (pin.only_for.unwrap_or(pin.owner), pin.position)).chain(transactions) {
-        by_user.entry(user).or_default().insert(position);
+    let named = view.named_pins().filter(|pin| pin.schedule.is_none()).map(|pin| {
+        let snapshot = Snapshot::keeping(store.clone(), pin.position, view.kept_files(&pin.name));
+        (pin.only_for.unwrap_or(pin.owner), snapshot)
+    });
+    let mut by_user = BTreeMap::<String, BTreeMap<Position, Vec<Arc<Snapshot>>>>::new();
+    for (user, snapshot) in named.chain(transactions) {
+        by_user.entry(user).or_default().entry(snapshot.position()).or_default().push(snapshot);
     }
-    let pins = BTreeSet::from_iter(by_user.values().flatten().copied());
+    let pins = BTreeSet::from_iter(by_user.values().flat_map(BTreeMap::keys).copied());
     let (mut hoards, mut counted) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
     let mut versions = store.superseded(None, end, PAGE);
     while let Some(last) = versions.last().filter(|_| !pins.is_empty()) {
@@ -32,7 +36,8 @@ pub fn hoarded_bytes(store: &Store, transactions: Vec<(String, Position)>) -> BT
             let Some(block) = view.block(id).filter(|block| block.live_references() == 0) else { continue };
             let file = Inode::key(Key::from_bytes(&version.key).parts().take());
             let Some(Inode { owner, .. }) = Snapshot::new(store.clone(), pin).view().get(&file) else { continue };
-            if by_user.get(&owner).is_some_and(|own| own.range(life).next().is_some()) && counted.insert(id) {
+            let Some(own) = by_user.get(&owner) else { continue };
+            if own.range(life).flat_map(|(_, pins)| pins).any(|pin| pin.needs_row(&version.key)) && counted.insert(id) {
                 *hoards.entry(owner).or_default() += u64::from(block.bytes);
             }
         }

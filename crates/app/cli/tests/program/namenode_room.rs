@@ -79,7 +79,7 @@ async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
             made += 1;
         }
         let path = format!("/bob-{round}");
-        cluster.sh("mkdir -p seed; touch seed/{1..100}; echo data > seed/data");
+        cluster.sh("mkdir -p seed; touch seed/{1..400}; echo data > seed/data");
         cluster.sh(&format!("pactfs --cluster bob.toml put -r seed {path}"));
         eventually("it is flushed", || ["nn1", "nn2", "nn3"].iter().all(|it| has_flushed(cluster, it, &path[1..])));
     }
@@ -115,6 +115,31 @@ fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
     }
     assert_eq!(as_bob("for n in {1..10}; do echo more | pactfs put - /small || exit 1; sleep 0.2; done").code, Some(0));
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3,4}");
+}
+
+#[test]
+fn a_user_is_not_stopped_for_his_snapshots_while_the_datanodes_that_have_room_are_away() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 4, ..small() }))
+    else {
+        return;
+    };
+    cluster.sh("mkdir -p cluster/dn4; mount -t tmpfs -o size=64m,mode=700 small cluster/dn4");
+    cluster.up().unwrap();
+    cluster.add_user("bob", "lab");
+    cluster.sh("pactfs quota set --user bob --bytes 16MiB; head -c 8M /dev/urandom > piece
+        cat /dev/zero > cluster/dn4/filler || true; export PACTFS_CLUSTER=$PWD/bob.toml
+        for n in 1 2 3; do pactfs put piece /file; pactfs snapshot create kept-$n; pactfs rm /file; done");
+    eventually("it is pinned", || cluster.json("df")["pinned_bytes"].as_u64().unwrap() >= 24 << 20);
+    let roomy = ["dn1", "dn2", "dn3"];
+    roomy.iter().for_each(|name| cluster.kill(name).unwrap());
+    eventually("they are missed", || cluster.json("df")["free_bytes"].as_u64().unwrap() < 8 << 20);
+    for _ in 0..3 {
+        let refusal = cluster.try_sh("echo more | pactfs --cluster bob.toml put - /small --timeout 1s").stderr;
+        assert!(!refusal.contains("removed or overwritten"), "{refusal}");
+    }
+    roomy.iter().for_each(|name| cluster.start(name).unwrap());
+    cluster.sh("echo more | pactfs --cluster bob.toml put - /small");
+    cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn4");
 }
 
 #[tokio::test]

@@ -241,7 +241,7 @@ fn a_cold_start_goes_on_without_the_datanodes_that_are_drained() {
 }
 
 #[test]
-fn datanodes_cannot_make_up_a_revocation_whether_or_not_they_raise_the_alarm() {
+fn datanodes_cannot_make_up_a_revocation_and_one_cannot_even_in_a_rollback() {
     let cluster = with_genome();
     ["ada", "eve"].into_iter().for_each(|name| _ = cluster.add_user(name, "lab"));
     cluster.down().unwrap();
@@ -263,7 +263,7 @@ fn datanodes_cannot_make_up_a_revocation_whether_or_not_they_raise_the_alarm() {
     cluster.up().unwrap();
     cluster.sh(ada_reads);
     cluster.down().unwrap();
-    cluster.sh(RESTORE);
+    cluster.sh(&format!("{RESTORE}; cp cluster/dn3/revoked-keys cluster/dn2"));
     up_rolled_back(&cluster);
     cluster.sh(&format!("{ada_reads}; pactfs admin accept-rollback --yes; {ada_reads}"));
     eventually("eve is refused", || cluster.try_sh("pactfs --cluster eve.toml ls /").stderr.contains("revoked"));
@@ -272,6 +272,34 @@ fn datanodes_cannot_make_up_a_revocation_whether_or_not_they_raise_the_alarm() {
 fn await_saved(cluster: &Cluster, revoked: &str) {
     let saved = format!("for n in 1 2 3; do grep -q {revoked} cluster/dn$n/revoked-keys || exit 1; done");
     eventually("the datanodes have saved that", || cluster.try_sh(&saved).code == Some(0));
+}
+
+/// Ada is revoked, the cluster is stopped for `meanwhile`, and the namenodes return on older disks.
+fn check_that_a_revocation_needs_no_proof(cluster: &Cluster, meanwhile: &str) {
+    cluster.add_user("ada", "lab");
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
+    cluster.sh("pactfs user revoke ada; echo newer | pactfs put - /new");
+    await_saved(cluster, "ada");
+    cluster.down().unwrap();
+    cluster.sh(&format!("{meanwhile}; {RESTORE}"));
+    up_rolled_back(cluster);
+    eventually("she is refused", || cluster.try_sh("pactfs --cluster ada.toml ls /").stderr.contains("revoked"));
+    cluster.sh("pactfs admin accept-rollback --yes; pactfs user list | grep 'ada *revoked'");
+}
+
+#[test]
+fn a_rollback_before_the_upgrade_is_finalized_revives_no_revoked_key() {
+    let cluster = Cluster::stopped(small());
+    cluster.sh("PACTFS_NEWEST_FORMAT=6 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster");
+    cluster.up().unwrap();
+    check_that_a_revocation_needs_no_proof(&cluster, "true");
+}
+
+#[test]
+fn a_rollback_that_comes_with_new_secrets_revives_no_revoked_key() {
+    check_that_a_revocation_needs_no_proof(&with_genome(), "pactfs node rewrite --dir cluster --new-secrets");
 }
 
 #[test]
@@ -289,7 +317,8 @@ fn datanodes_can_prove_a_revocation_that_is_older_than_the_namenodes_secrets() {
     eventually("it is signed again", || cluster.try_sh("cmp first cluster/dn1/revoked-keys").code == Some(1));
     cluster.sh("echo newer | pactfs put - /new");
     cluster.down().unwrap();
-    cluster.sh(RESTORE);
+    // The word of two would need no proof.
+    cluster.sh(&format!("{RESTORE}; rm -f cluster/dn[2-9]/revoked-keys"));
     up_and_accept(&cluster);
     eventually("it is recorded", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));
 }

@@ -21,7 +21,8 @@ impl Coordinator {
         loop {
             let (began, mut hoards) = (self.host.now(), Default::default());
             if let Some(much_bytes) = self.half_the_room_if_more_is_pinned() {
-                let pin_of = |open: Arc<OpenTxn>| (open.session.user.name.clone(), open.grant().claim.snapshot);
+                let pin_of =
+                    |open: Arc<OpenTxn>| (open.session.user.name.clone(), open.snapshot.lock().pin.snapshot.clone());
                 let (store, open) =
                     (self.store.clone(), self.sessions.transactions().into_iter().map(pin_of).collect());
                 hoards = self.host.blocking(move || hoarded_bytes(&store, open)).await;
@@ -32,15 +33,11 @@ impl Coordinator {
         }
     }
 
-    /// In bytes of files. A datanode that is down may bring room back, and is taken to have as much as the others.
+    /// In bytes of files. A datanode that is away may bring its room back, so nobody is stopped while that is unknown.
     fn half_the_room_if_more_is_pinned(&self) -> Option<u64> {
-        let (space, copies) = (self.block_manager.space(), u64::from(self.config.layout.copies));
-        let is_passed = |bytes: &u64| space.pinned_bytes > *bytes;
-        let of_live =
-            Some(space.free_bytes.saturating_add(space.awaiting_reclaim_bytes) / 2 / copies).filter(is_passed)?;
-        let datanodes = self.block_manager.datanodes();
-        let (live, all) = (datanodes.iter().filter(|it| it.live).count() as u64, datanodes.len() as u64);
-        Some(of_live.checked_div(live)?.saturating_mul(all)).filter(is_passed)
+        let (space, _) = self.block_manager.space_with_absent()?;
+        let room_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
+        Some(room_bytes / 2 / u64::from(self.config.layout.copies)).filter(|&half| space.pinned_bytes > half)
     }
 
     pub(super) async fn review_overdrafts_forever(self: Arc<Self>) {

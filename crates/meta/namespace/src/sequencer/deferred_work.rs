@@ -11,12 +11,14 @@
 use std::ops::Range;
 
 use pactfs_types::InodeId;
+use pactfs_types::batch::RowValue;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::extents::{ExtentRow, StoredExtent};
 use crate::rows::homes::Shift;
 use crate::rows::key::{Key, Table};
+use crate::rows::tombstones::Tombstone;
 use crate::rows::trees::{FolderQuota, TreeRow, carry_key};
 use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
 use crate::sequencer::Draft;
@@ -171,8 +173,11 @@ impl Draft {
         after: Option<&str>,
         budget: usize,
     ) -> (usize, Option<DeferredWork>) {
-        let entries: Vec<(Key, DirEntry)> = self.view().scan(DirEntry::after(folder, after)).take(budget).collect();
         let loss = self.loss_of_contents(folder);
+        // Each name leaves a tombstone, which has all the closed folders above it.
+        let cost = 1 + loss.as_ref().map_or(0, |loss| RowValue::encoding(loss).len() >> 10);
+        let limit = budget.div_ceil(cost);
+        let entries: Vec<(Key, DirEntry)> = self.view().scan(DirEntry::after(folder, after)).take(limit).collect();
         let (mut refunds, mut totals) = (Charges::default(), Totalling::default());
         for (key, entry) in &entries {
             if self.may_have_totals && totals.counts(self.view(), folder, DirEntry::name(key)) {
@@ -195,8 +200,8 @@ impl Draft {
             }
         }
         self.charge(refunds);
-        let mut spent = entries.len() + self.finish_deferred_totalling(totals);
-        let after = entries.get(budget - 1).map(|(last, _)| DirEntry::name(last).to_owned());
+        let mut spent = entries.len() * cost + self.finish_deferred_totalling(totals);
+        let after = entries.get(limit - 1).map(|(last, _)| DirEntry::name(last).to_owned());
         if after.is_none() {
             spent += self.remove_inode(folder);
             self.count_removed_folders(-1);
@@ -221,8 +226,8 @@ impl Draft {
 
     /// Returns how many KiB its rows had.
     fn remove_inode(&mut self, inode: InodeId) -> usize {
+        let mut kib = self.view().row(&Tombstone::key(inode)).map_or(0, |row| row.value.len() >> 10);
         self.seal_tombstone(inode);
-        let mut kib = 0;
         for key in
             [Inode::key(inode), size_key(inode), InodeActivity::key(inode)].into_iter().chain(attachment_keys(inode))
         {

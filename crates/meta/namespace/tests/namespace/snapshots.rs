@@ -3,7 +3,8 @@
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pactfs_namespace::{Key, Snapshot, Table};
+use pactfs_namespace::{Key, Snapshot, Table, hoarded_bytes};
+use pactfs_types::file_ranges::FileRanges;
 use pactfs_types::op::Op;
 
 use crate::script::Script;
@@ -206,4 +207,36 @@ fn forgetting_tombstones_counts_each_kib_of_them_as_a_row() {
     let rounds = rounds_of_upkeep(script.play("now unsnapshot s"), 4);
     assert!(rounds >= 21, "{rounds} rounds took 21 tombstones of 4,000 bytes");
     assert_eq!(script.fs.view().rows(Key::new(Table::Tombstone).all()).count(), 0);
+}
+
+#[test]
+fn taking_a_tree_apart_counts_each_kib_of_the_tombstones_that_it_leaves_as_a_row() {
+    let (mut script, mut folder) = (Script::new(), String::new());
+    for nth in 0..31 {
+        folder += "/d";
+        script.play(&format!("now mkdir {folder} 700; chown {folder} {nth:x>64}; chgrp {folder} {nth:y>64}"));
+    }
+    (0..20).for_each(|nth| _ = script.play(&format!("now create {folder}/{nth}")));
+    script.play(&format!("now snapshot s \n now rm-r {folder}"));
+    let rounds = rounds_of_upkeep(&mut script, 4);
+    assert!(rounds >= 40, "{rounds} rounds wrote 20 tombstones of 4 KiB twice");
+}
+
+#[test]
+fn a_jobs_pin_counts_against_its_user_only_for_the_files_that_it_keeps() {
+    let mut script = Script::new();
+    let run = |script: &mut Script, op| {
+        let mut txn = script.fs.begin("admin");
+        txn.run(&[op]).unwrap();
+        script.fs.commit(&txn).unwrap();
+        script.fs.decide_all();
+    };
+    let input = script.play("now/bob put /input ab \n now/bob put /other cdefg").fs.inode("/input");
+    run(&mut script, Op::PinInput { name: "job".into(), user: "bob".into() });
+    script.play("now/ann snapshot hers \n now/bob rm /input; rm /other");
+    rounds_of_upkeep(&mut script, 100);
+    let hoard = |script: &Script| hoarded_bytes(&script.fs.store, Vec::new())["bob"];
+    assert_eq!(hoard(&script), 7);
+    run(&mut script, Op::NarrowPin { name: "job".into(), files: FileRanges::covering([input]) });
+    assert_eq!(hoard(&script), 2);
 }
