@@ -61,18 +61,18 @@ mod tests {
     fn another_users_rewrites_are_never_stopped_and_win_nothing_back_for_one_who_fills() {
         let (mut room, mut used) = (LastRoom::default(), 0);
         for _ in 0..1000 {
-            if room.admits("eve", 40, 2700 - used) {
+            if room.admits("eve", 40, 900 - used) {
                 room.take("eve", 40, Instant::default());
                 used += 10;
             }
             room.settle(used);
-            if used > 100 {
-                assert!(room.admits("bob", 20, 2700 - used));
+            if used > 20 {
+                assert!(room.admits("bob", 20, 900 - used));
                 room.take("bob", 20, Instant::default());
                 room.settle(used);
             }
         }
-        assert!((200..=300).contains(&used), "{used}");
+        assert!((60..=100).contains(&used), "{used}");
     }
 
     #[test]

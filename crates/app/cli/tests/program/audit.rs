@@ -87,6 +87,18 @@ fn a_refusal_through_a_link_is_found_under_the_folder_that_refused() {
 }
 
 #[test]
+fn an_administrators_order_that_got_no_answer_has_a_line() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs admin wait-safe");
+    let coordinator = cluster.json("status")["coordinator"].clone();
+    let followers = || ["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name);
+    followers().for_each(|name| cluster.pause(name).unwrap());
+    eventually("it is sent", || cluster.try_sh("pactfs admin drain dn1 --timeout 1s").code == Some(3));
+    followers().for_each(|name| cluster.resume(name).unwrap());
+    eventually("it has a line", || cluster.sh("pactfs audit").contains("admin drain dn1"));
+}
+
+#[test]
 fn an_administrators_order_that_got_no_answer_is_in_doubt() {
     let cluster = Cluster::new();
     cluster.sh("pactfs admin wait-safe");

@@ -87,15 +87,24 @@ async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
 
 #[test]
 fn snapshots_do_not_let_a_user_fill_the_datanodes_past_his_quota() {
-    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 4, ..small() }))
-    else {
+    check_hoarding(3, &[]);
+}
+
+#[test]
+fn snapshots_do_not_let_a_user_fill_the_datanodes_while_one_is_dead() {
+    check_hoarding(4, &["dn4"]);
+}
+
+fn check_hoarding(datanodes: u32, dead: &[&str]) {
+    let shape = ClusterShape { datanodes, ..small() };
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else {
         return;
     };
     cluster.sh(
         "for disk in cluster/dn{1,2,3,4}; do mkdir -p $disk; mount -t tmpfs -o size=160m,mode=700 small $disk; done",
     );
     cluster.up().unwrap();
-    cluster.kill("dn4").unwrap();
+    dead.iter().for_each(|name| cluster.kill(name).unwrap());
     cluster.add_user("bob", "lab");
     cluster.sh("pactfs quota set --user bob --bytes 16MiB; head -c 8M /dev/urandom > piece");
     let as_bob = |script: &str| cluster.try_sh(&format!("export PACTFS_CLUSTER=$PWD/bob.toml; {script}"));
