@@ -337,6 +337,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
 | [hung-open-keeps-a-new-disk-out](hung-open-keeps-a-new-disk-out.md) | A disk that hung as it was opened kept its replacement from being served |
+| [hung-open-keeps-its-own-disk-out](hung-open-keeps-its-own-disk-out.md) | A disk that hangs as it opens can keep its replacement out (open) |
 | [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
 | [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |
@@ -393,9 +394,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-lines-are-lost-at-a-second-takeover](late-lines-are-lost-at-a-second-takeover.md) | A late attempt's record is lost if the scheduler restarts again at once (open) |
+| [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
+| [late-open-takes-an-empty-mount-point](late-open-takes-an-empty-mount-point.md) | A slow disk that is unmounted as it opens leaves its mount point served (open) |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
 | [late-worker-loses-its-attempts-lines](late-worker-loses-its-attempts-lines.md) | A takeover lost the attempts of a worker that came back after their job had ended |
@@ -674,6 +676,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restore-misses-snapshot-of-a-removed-tree](restore-misses-snapshot-of-a-removed-tree.md) | A restore's search for losses missed a snapshot of a removed tree |
 | [restore-revives-revoked-keys](restore-revives-revoked-keys.md) | A restore of the metadata revived revoked keys |
 | [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
+| [restore-to-a-new-path-exits-1-after-changes](restore-to-a-new-path-exits-1-after-changes.md) | A restore to another name exited 1 after it had made folders |
 | [restore-with-final-slash-opens-private-home](restore-with-final-slash-opens-private-home.md) | A final slash made a restore open a private home |
 | [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |

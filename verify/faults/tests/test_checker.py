@@ -142,9 +142,9 @@ class Lists(Case):
     def test_appender_loses_a_conflict(self) -> None:
         for broken, sent in [("apart", ["append", "commit"]), ("", ["append", "commit", "rename"])]:
             self.check(broken, txn(1, append("/x", 100), result="conflict") | dict(sent=sent))
-        for broken, start in [("", 5), ("apart", 11)]:
+        for start in [5, 11]:
             loser = txn(2, append("/lists/0", 200), start=start, end=12, result="conflict") | dict(sent=["append"])
-            self.check(broken, txn(1, append("/lists/0", 100)), loser)
+            self.check("apart", txn(1, append("/lists/0", 100)), loser)
 
     def test_reader_loses_a_conflict(self):
         self.check("serializable", txn(1, read("/x"), result="conflict"))

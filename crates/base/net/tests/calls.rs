@@ -41,7 +41,8 @@ fn echo(authority: &Authority, role: Role) -> (String, Task) {
 }
 
 fn ada() -> Identity {
-    Identity { generation: KeyGeneration { reign: Reign(7), number: 2 }, ..Identity::new(Role::User, "ada") }
+    let generation = KeyGeneration { reign: Reign(7), number: 2 };
+    Identity { generation, list_generation: Some(0), ..Identity::new(Role::User, "ada") }
 }
 
 fn channel(authority: &Authority, addr: &str) -> Channel<Echo> {

@@ -122,7 +122,9 @@ async fn restore_noting(
         traces.has_made_parents = make_parents(client, target, point, to).await?;
     }
     let note = Note { plan: plan(point.id), stage: 0, done: 0, newest: named.is_none().then_some(point.id) };
+    let lacks_parent = !client.exists(&to.parent().unwrap_or_else(FsPath::root)).await?;
     let mut draft = Draft::claim(client, to, note).await?;
+    traces.has_made_parents |= lacks_parent;
     traces.draft = Some(draft.folder.clone());
     let is_wanted = move |(key, _): &Row| ready(old_draft.as_ref().is_none_or(|keys| !keys.contains(key)));
     let rows = names.scan(target, tree_at(&top)).await?.try_filter(is_wanted).boxed();

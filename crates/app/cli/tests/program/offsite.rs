@@ -295,6 +295,7 @@ fn a_restore_that_stops_names_its_draft_and_exits_3_if_it_has_made_folders() {
         let refused = cluster.try_sh("pactfs backup restore vault /home/ada");
         assert!(!refused.stderr.contains("Nothing was changed"), "{}", refused.stderr);
         refused.failed(code, "its draft stays in /home/.pactfs-restore-");
+        cluster.try_sh("pactfs backup restore vault /home/ada /back/ada").failed(code, "its draft stays in /back/");
     }
 }
 

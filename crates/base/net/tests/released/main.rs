@@ -28,7 +28,9 @@ fn keys() -> Keys {
 }
 
 fn ada() -> Identity {
-    Identity { groups: vec!["lab".into(), "staff".into()], ..Identity::new(Role::User, "ada") }
+    // As the recorded list of revoked keys has it.
+    let list_generation = Some(1_799_410_918);
+    Identity { groups: vec!["lab".into(), "staff".into()], list_generation, ..Identity::new(Role::User, "ada") }
 }
 
 async fn seen_by(node: &Credentials, caller: &Credentials) -> Result<Identity, CallError> {
