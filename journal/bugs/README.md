@@ -161,6 +161,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [damaged-namenode-is-admitted](damaged-namenode-is-admitted.md) | A namenode that knew its store to be damaged was admitted to a view that did not need it |
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
+| [dangling-link-among-one-tasks-outputs-is-published](dangling-link-among-one-tasks-outputs-is-published.md) | A link among one task's outputs is published though it dangles behind another (open) |
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
 | [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder (open) |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
@@ -211,7 +212,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
-| [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waited for an ended step's daemon |
+| [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
@@ -355,6 +356,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that ran across `finalize` was stale for its own `chmod` |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
+| [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job is stale by its own `chmod` behind a link or a rename (open) |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
@@ -519,6 +521,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-tombstones-fill-the-namenodes](old-tombstones-fill-the-namenodes.md) | Deleting a snapshot of long links that 0.6.0 removed can fill small namenodes (open) |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [older-exception-saves-half-a-text-file](older-exception-saves-half-a-text-file.md) | An older exception saved half a file beneath another's text layer |
+| [older-job-stays-up-to-date-with-a-new-empty-folder](older-job-stays-up-to-date-with-a-new-empty-folder.md) | An older job stays up to date when a shipped folder gains an empty one (open) |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
@@ -543,6 +546,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
+| [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hides another's of what it read in a snapshot (open) |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
 | [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` fails while its own mount moves a folder above the link (open) |
@@ -751,6 +755,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
+| [script-commits-zeros-that-its-scratch-disk-lost](script-commits-zeros-that-its-scratch-disk-lost.md) | A script commits zeros that its scratch disk gave it (open) |
 | [script-completes-though-its-command-met-an-outage](script-completes-though-its-command-met-an-outage.md) | A script completed though its command had found no namenode |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
@@ -891,10 +896,12 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
+| [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task is blamed for a write that its disk lost (open) |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
 | [task-takes-another-jobs-parts](task-takes-another-jobs-parts.md) | A job published without a part that another job's task had removed |
+| [task-that-reads-its-own-file-waits-only-30-s](task-that-reads-its-own-file-waits-only-30-s.md) | A task that reads back its own file waits only 30 s for its holders (open) |
 | [tasks-first-appends-conflict](tasks-first-appends-conflict.md) | A task that appends to a missing file can lose a conflict (open) |
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |

@@ -4,11 +4,14 @@
 
 **Cause.** [A fix](exclusive-step-waits-for-an-ended-steps-helper.md) left the cores to `srun` alone, which dies before its step does.
 
-**Fix.** The dead man's switch holds them too. It lets go at once only if the step has succeeded. If the step has failed it waits for the last of its processes, and if `srun` dies it kills them.
-Killing them after any signal was rejected, since a program may be saving its state when the shell around it dies.
+**Fix.** That change is undone: every process of a step holds its cores again, as in 0.6.0.
 
-**Test.** `a_killed_exclusive_step_keeps_its_cores_until_all_of_its_processes_are_gone` and `an_exclusive_step_that_a_signal_has_ended_keeps_its_cores_while_its_program_runs_on`.
+At first the dead man's switch held them too, and let go at once only if the step had succeeded. But a step with `trap 'exit 0' TERM` succeeds while its program writes on, over the retry.
+The switch of a failed step also kept all of the script's descriptors, and so its `flock`. Killing the step after any signal was rejected, since a program may be saving its state when the shell around it dies.
 
-**Cost.** A step that fails and leaves a daemon keeps its cores, as in 0.6.0.
+**Test.** `a_killed_exclusive_step_keeps_its_cores_until_all_of_its_processes_are_gone`, `an_exclusive_step_that_a_signal_has_ended_keeps_its_cores_while_its_program_runs_on`,
+`an_exclusive_step_that_exits_0_at_a_signal_keeps_its_cores_while_its_program_runs_on` and `a_failed_exclusive_step_that_leaves_a_daemon_does_not_keep_the_scripts_lock`.
 
-**Found by.** An independent test of the fixes to jobs and batch scripts.
+**Cost.** A step that leaves a daemon [keeps its cores](exclusive-step-waits-for-an-ended-steps-helper.md), as in 0.6.0.
+
+**Found by.** Two independent tests of the fixes to jobs and batch scripts.

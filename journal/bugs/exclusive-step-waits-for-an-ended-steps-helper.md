@@ -1,11 +1,11 @@
-# An exclusive step waited for an ended step's daemon
+# An exclusive step waits for an ended step's daemon (open)
 
-**Showed.** A step that had left a daemon kept its cores, so the next `srun --exclusive` waited for good.
+**Showed.** A step that has left a daemon keeps its cores, so the next `srun --exclusive` waits for good.
 
-**Cause.** All of a step's descendants inherited the sockets that stand for its cores.
+**Cause.** All of a step's descendants inherit the sockets that stand for its cores.
 
-**Fix.** Only `srun` and [its dead man's switch](exclusive-retry-overlaps-its-killed-step.md) hold them.
+**Fix.** Two were tried and undone, since [each let a step write over its retry](exclusive-retry-overlaps-its-killed-step.md), which is worse. Nothing tells a daemon from a program that is still at work.
 
-**Test.** `an_exclusive_step_frees_its_cores_though_it_leaves_a_daemon`.
+**Test.** [A script](../../bugs/open/exclusive-step-waits-for-an-ended-steps-helper).
 
 **Found by.** An independent test of jobs and batch scripts, on 0.6.0.

@@ -2,6 +2,7 @@
 
 **Showed.** A map printed the count of links or copies that another had set, that was set back before the job ended, and the job was up to date.
 It is so too if the change lasts but the job made the file, and if another removes a link while the job removes that file, or [a tree of its own](job-that-tidies-its-hard-links-is-always-stale.md).
+A job that removes such a tree can also miss a link that another adds for good.
 
 **Cause.** Counts are compared only at the job's start and end, and a file that the job made has no start.
 

@@ -9,6 +9,6 @@ Walking such a tree at the commit was rejected, since removing a tree would then
 
 **Test.** `a_job_is_not_outdated_by_tidying_its_own_links_or_by_its_own_mode_on_what_it_read_in_a_snapshot`, and `links_that_go_with_a_tree_of_the_jobs_own_are_no_change`.
 
-**Cost.** Such a job [misses](job-misses-links-and-copies-that-are-set-back.md) a link that another removes while it runs, as every job did in 0.6.0.
+**Cost.** Such a job [misses](job-misses-links-and-copies-that-are-set-back.md) a link that another removes while it runs, and as many that others add as went with its tree, as every job did in 0.6.0.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

@@ -9,19 +9,16 @@
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use pactfs_job_api::scripts::STEPS_VARIABLE;
-use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const STEP_VARIABLE: &str = "SLURM_STEP_ID";
-/// It looks again until none is left, since they may be forking. Given a second line, it only waits for that.
-const SWITCH: &str = r#"read step; read patient; [ "$patient" ] || kill -KILL "-$step"; cd /proc
+/// It looks again until none is left, since they may be forking.
+const SWITCH: &str = r#"read step; read _; kill -KILL "-$step"; cd /proc
 while found=$(grep -lszxF "$1" [0-9]*/environ | xargs -r grep -lszxF "$2"; grep -ls "^Max file locks  *$3 " [0-9]*/limits); [ "$found" ]; do
-    if [ "$patient" ]; then sleep 0.2; continue; fi
     for file in $found; do kill -KILL "-${file%/*}" "${file%/*}"; done; sleep 0.01
 done"#;
 
@@ -29,8 +26,7 @@ pub struct DeadMansSwitch(Option<Child>);
 
 impl DeadMansSwitch {
     /// Call this before `step` is started. Outside a batch script nothing tells one step from another, and it does nothing.
-    /// The switch holds the step's `cores` too, so that no other step gets them while a process of this one is left.
-    pub fn arm(step: &mut Command, cores: &[UnixDatagram]) -> io::Result<Self> {
+    pub fn arm(step: &mut Command) -> io::Result<Self> {
         let number = step.get_envs().find_map(|(name, value)| value.filter(|_| name == STEP_VARIABLE));
         let Some((run, number)) = std::env::var_os(STEPS_VARIABLE).zip(number) else { return Ok(Self(None)) };
         let marks = [(STEPS_VARIABLE, &*run), (STEP_VARIABLE, number)]
@@ -49,24 +45,13 @@ impl DeadMansSwitch {
             .env("PATH", "/usr/bin:/bin")
             .current_dir("/");
         shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let set_flags = |flags| cores.iter().try_for_each(|socket| fcntl_setfd(socket, flags));
-        set_flags(FdFlags::empty())?;
-        let switch = Self(Some(shell.spawn()?));
-        set_flags(FdFlags::CLOEXEC)?;
-        Ok(switch)
+        shell.spawn().map(|shell| Self(Some(shell)))
     }
 
     /// The step's first process dies with us, so its group could not be found afterwards.
     pub fn note_started(&mut self, step: &Child) {
         if let Some(shell) = self.0.as_mut().and_then(|shell| shell.stdin.as_mut()) {
             _ = shell.write_all(format!("{}\n", step.id()).as_bytes());
-        }
-    }
-
-    /// It kills nothing from now on, but keeps the cores until the step's last process has ended.
-    pub fn linger(&mut self) {
-        if let Some(mut stdin) = self.0.take().and_then(|shell| shell.stdin) {
-            _ = stdin.write_all(b"yes\n");
         }
     }
 

@@ -22,6 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
 use pactfs_job_api::scripts::{ArrayTask, STEPS_VARIABLE, ScriptId, ScriptSpec, ScriptStatus};
 use rustix::fs::{Access, Mode, OFlags};
+use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::environment::{EXPORT_VARIABLE, Environment, exported_to_step, starts_with};
 use crate::flags::{one_node, positive};
@@ -123,9 +124,9 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
         command.env("PWD", env::current_dir()?);
     }
-    let cores =
+    let _cores =
         (flags.exclusive && !flags.overlap).then(|| take_cores(job, flags.cpus_per_task.unwrap_or(1))).transpose()?;
-    match relay::Step::start(command, streams, cores.as_deref().unwrap_or_default()) {
+    match relay::Step::start(command, streams) {
         Ok(step) => step.finish().context("cannot write the step's output"),
         Err(error) => {
             login.note(&format!("error: cannot start {}: {error}", program.display()));
@@ -222,7 +223,7 @@ fn variable<T: FromStr>(name: &str) -> Option<T> {
     env::var(name).ok()?.parse().ok()
 }
 
-/// A core is held by binding an abstract socket of its name. The kernel frees that once we and our dead man's switch have ended.
+/// A core is held by binding an abstract socket of its name. The command inherits that, and the kernel frees it however it ends.
 fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
     let (account, run) = (rustix::process::getuid().as_raw(), variable("SLURM_RESTART_COUNT").unwrap_or(0));
     let bind = |core| {
@@ -233,6 +234,7 @@ fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
         let free = (0..variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted)).map(bind).filter(|bound| !is_taken(bound));
         let held = free.take(wanted as usize).collect::<io::Result<Vec<_>>>()?;
         if held.len() == wanted as usize {
+            held.iter().try_for_each(|socket| fcntl_setfd(socket, FdFlags::empty()))?;
             return Ok(held);
         }
         drop(held);

@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command};
 
@@ -29,12 +28,11 @@ pub struct Step {
     signals: SignalFd,
     witness: Witness,
     switch: DeadMansSwitch,
-    is_exclusive: bool,
     relays: Vec<(PipeReader, File)>,
 }
 
 impl Step {
-    pub fn start(mut command: Command, [stdout, stderr]: [File; 2], cores: &[UnixDatagram]) -> io::Result<Self> {
+    pub fn start(mut command: Command, [stdout, stderr]: [File; 2]) -> io::Result<Self> {
         let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
         let (are_one, mut relays) = (identity(&stdout).is_some_and(|it| Some(it) == identity(&stderr)), Vec::new());
         let mut relayed = |file: File| -> io::Result<OwnedFd> {
@@ -61,10 +59,10 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        let mut switch = DeadMansSwitch::arm(&mut command, cores)?;
+        let mut switch = DeadMansSwitch::arm(&mut command)?;
         let process = command.spawn()?;
         switch.note_started(&process);
-        Ok(Self { process, signals, witness: Witness::start()?, switch, is_exclusive: !cores.is_empty(), relays })
+        Ok(Self { process, signals, witness: Witness::start()?, switch, relays })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
@@ -81,12 +79,7 @@ impl Step {
             let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
             retry_on_intr(|| poll(&mut watched, None))?;
         };
-        // What a step leaves behind when it succeeds is meant to stay. Otherwise it may still be at work, and overwrite a retry's.
-        if self.is_exclusive && !status.success() {
-            self.switch.linger();
-        } else {
-            self.switch.disarm();
-        }
+        self.switch.disarm();
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
         for (pipe, file) in self.relays {

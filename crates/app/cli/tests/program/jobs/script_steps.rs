@@ -170,9 +170,21 @@ fn a_killed_srun_takes_along_a_process_with_no_environment_or_group_of_its_own()
 }
 
 #[test]
-fn an_exclusive_step_frees_its_cores_though_it_leaves_a_daemon() {
+fn an_exclusive_step_that_exits_0_at_a_signal_keeps_its_cores_while_its_program_runs_on() {
     let Some(rig) = rig(1) else { return };
-    let commands = "srun --exclusive sh -c 'sleep 1000 >/dev/null 2>&1 &'; timeout 20 srun --exclusive true";
+    let commands = r#"set -e; program='echo > begun; until test -e go; do sleep 0.1; done; echo first > result'
+        srun --exclusive bash -c "trap 'exit 0' TERM; timeout 1000 sh -c '$program' & echo > trapped; wait" &
+        until test -s begun -a -s trapped; do sleep 0.1; done; kill -TERM $!; wait $!
+        timeout 2 srun --exclusive touch overlapped || true
+        touch go; srun --exclusive test -s result -a ! -e overlapped"#;
+    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn a_failed_exclusive_step_that_leaves_a_daemon_does_not_keep_the_scripts_lock() {
+    let Some(rig) = rig(1) else { return };
+    let commands = r#"(flock 9; srun --exclusive sh -c 'sleep 1000 9>&- >/dev/null 2>&1 & exit 1') 9> "$TMPDIR/lock"
+        flock -w 30 "$TMPDIR/lock" true"#;
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
 
