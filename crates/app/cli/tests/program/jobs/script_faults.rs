@@ -68,6 +68,8 @@ fn a_scripts_sbatch_outlasts_an_outage_that_makes_the_scheduler_give_up() {
     // The outage lasts until the scheduler has given up on that very submission.
     let has_given_up = || rig.try_sh("grep -r --include='*.log' 'cannot store new scripts' cluster").code == Some(0);
     eventually("it was turned down", || has_given_up() || rig.sh("bin/squeue -h").is_empty());
+    // Outside a script it does not wait.
+    assert_ne!(rig.try_sh("bin/sbatch --hold --wrap true").code, Some(0));
     rig.nodes(Role::Datanode).iter().for_each(|node| rig.restart(node));
     check_ends(&rig, &id, &["JobState=COMPLETED", "Restarts=0 "]);
     eventually("the next one ran", || read(&rig, "next") == "x\n");
