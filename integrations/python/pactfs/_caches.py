@@ -3,6 +3,9 @@
 Their own writers share one local file with each other and with readers, and upload it whatever has happened. So such a
 cache becomes an instance of a subclass, whose files are `_drafts` and whose transaction reads through an `Overlay`.
 Caches of other filesystems are left alone.
+
+Only a cache that `_is_direct` may go round the filesystem that it was given. Any other hands it one file at a time, as
+fsspec does, and refuses what would need more: mode `x`, several files at once, and writes in its own transaction.
 """
 
 from __future__ import annotations
@@ -22,10 +25,11 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import make_instance
 
 from . import _drafts, _io, _layers, _losses, _parquet, _wrappers, errors
-from ._backend import Backend, on_top_of
+from ._backend import Backend, BoundFileSystem, on_top_of
 from ._client import Client
 from ._drafts import Draft, Finished
 from ._overlay import Overlay
+from .fsspec import PactFileSystem
 
 
 def adopt(cache: Any) -> None:
@@ -59,29 +63,43 @@ def _beneath(filesystem: Any, path: str = "") -> tuple[Any, str]:
     return filesystem, path
 
 
+def _is_direct(cache: Any) -> bool:
+    """Whether nothing beneath it can have a behaviour of its own, as a subclass, a wrapper or another cache may."""
+    filesystem = cache.fs
+    while _only_adds_a_folder(filesystem):
+        filesystem = filesystem.fs
+    return type(filesystem) in (PactFileSystem, BoundFileSystem, Overlay)
+
+
+def _check_is_direct(cache: Any, what: str) -> None:
+    if not _is_direct(cache):
+        message = f"a cache cannot {what} through a subclass, a wrapper or another cache, so nothing is saved"
+        raise errors._of("invalid", f"{message}; write with no cache")
+
+
 def _rebased(filesystem: Any, base: Overlay) -> Any:
     if isinstance(filesystem, DirFileSystem):
         return DirFileSystem(filesystem.path, _rebased(filesystem.fs, base), skip_instance_cache=True)
-    return _rebased(filesystem.fs, base) if isinstance(filesystem, CachingFileSystem) else base
+    return base
 
 
 def _upload(cache: Any, files: list[Finished]) -> None:
     """All at once. It disposes of the local files, whatever the result."""
 
-    def store(filesystem: Any) -> None:
+    def store(filesystem: Backend) -> None:
         for file in files:
             path = _beneath(cache, file.path)[1]
-            options: dict[str, Any] = {"mode": "create"} if file.is_exclusive else {}
-            if isinstance(filesystem, Backend):
-                filesystem.put_file(file.local, path, **options)
-            else:
-                # The call that fsspec's own cache makes, and so the one that a wrapper expects.
-                filesystem.put([file.local], [path], **options)
+            filesystem.put_file(file.local, path, mode="create" if file.is_exclusive else "overwrite")
 
     base = _beneath(cache)[0]
     try:
         target = base._files_to_change if isinstance(base, Backend) else None
-        if len(files) > 1 and isinstance(target, Client):
+        if len(files) > 1:
+            _check_is_direct(cache, "save several files at once")
+        if not _is_direct(cache):
+            # The call that fsspec's own cache makes. What it stores need not be what the draft holds.
+            cache.fs.put([files[0].local], [files[0].path])
+        elif len(files) > 1 and isinstance(target, Client):
             target.transact(lambda txn: store(txn.filesystem()))
         else:
             store(base)
@@ -90,10 +108,11 @@ def _upload(cache: Any, files: list[Finished]) -> None:
             _drafts.remove(file.local)
             _forget_copy(cache, file.path)
         raise
+    is_committed = _is_direct(cache) and target is not None and not target._in_transaction
     for file in files:
         # They are saved, so trouble with the cache's folder must not pass for a failure.
         with contextlib.suppress(OSError):
-            _keep(cache, file, is_committed=target is not None and not target._in_transaction)
+            _keep(cache, file, is_committed)
 
 
 def _keep(cache: Any, file: Finished, is_committed: bool) -> None:
@@ -131,12 +150,12 @@ class _Transaction(fsspec.transaction.Transaction):
             raise errors._of("invalid", "transactions do not nest; the one that was open is now aborted")
         cache = self.fs
         cache._intrans = True
-        if not self.overlay and isinstance(base := _beneath(cache)[0], Backend):
+        if not self.overlay and _is_direct(cache):
             self.writers, self._lock, self._usual = _io.Writers(), threading.RLock(), cache.fs
             # For each path, the local names of its superseded drafts. The first is a link to the newest, and the
             # others are links to the first.
             self._superseded: dict[str, list[str]] = {}
-            self.overlay = Overlay(base, cache)
+            self.overlay = Overlay(_beneath(cache)[0], cache)
             cache.fs = _rebased(cache.fs, self.overlay)
 
     def keep(self, file: Finished) -> None:
@@ -211,6 +230,10 @@ def _open_draft(cache: Any, path: str, mode: str, compression: str | None, optio
         raise _wrappers.could_not_undo(type(cache).__name__)
     if not transaction:
         _wrappers.check_none_has_transaction(base)
+    if "x" in mode and not _is_direct(cache):
+        if cache.exists(path):
+            raise errors._of("exists", f"{path} exists")
+        _check_is_direct(cache, f"create {path} exclusively")
     _layers.check_will_be_closed(path)
     _losses.report()
     files = base._files if isinstance(base, Backend) else None
@@ -273,6 +296,8 @@ class FileCache(WholeFileCacheFileSystem):
             _check_mode(each.path, open_files.mode)
         if "r" in open_files.mode:
             return list(super().open_many(open_files, **options))
+        if len(open_files) > 1:
+            _check_is_direct(self, "save several files at once")
         files = []
         try:
             for each in open_files:

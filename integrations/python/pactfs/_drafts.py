@@ -144,7 +144,10 @@ class _AsFsspecs(_io._AllOrNothing):
 
     @property
     def name(self) -> str:
-        return str(self.raw.local)
+        """Once it is uploaded this is the copy itself, since an archiver would store a link as such."""
+        local = str(self.raw.local)
+        real = os.path.realpath(local)
+        return local if os.path.dirname(real) == os.path.realpath(os.path.dirname(local)) else real
 
     fn = name
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import os
 import threading
+import uuid
 from collections.abc import Callable, Iterable
 
 import fsspec
@@ -54,14 +55,18 @@ def check_may_cache(path: str, is_joined: bool, exempt: object = None) -> None:
 
 def note_download(paths: Iterable[str], version: Callable[[str], str]) -> None:
     """`open_many` asks for its files' keys only after it has downloaded them, by when they may have changed."""
-    if _callers.call_of(WholeFileCacheFileSystem.open_many):
-        _last_download.keys = {path: version(path) for path in paths}
+    if call := _callers.call_of(WholeFileCacheFileSystem.open_many):
+        # Each call has a list of its own.
+        _last_download.noted = call.f_locals["paths"], {path: version(path) for path in paths}
 
 
 def key_for_cache(path: str, version: Callable[[str], str]) -> str:
     """A cache must never file old bytes under a new key."""
-    if _callers.call_of(WholeFileCacheFileSystem.open_many) and not _callers.call_of(CachingFileSystem._check_file):
-        return str(_last_download.keys[path])
+    many = _callers.call_of(WholeFileCacheFileSystem.open_many)
+    if many and not _callers.call_of(CachingFileSystem._check_file):
+        paths, keys = getattr(_last_download, "noted", (None, {}))
+        # A download that we did not see, as through another cache, gets a key that nothing will match.
+        return str(keys[path]) if paths is many.f_locals["paths"] and path in keys else uuid.uuid4().hex
     # This records the key before a download that may fail.
     if (call := _callers.call_of(WholeFileCacheFileSystem._make_local_details)) and "fn" in call.f_locals:
         with contextlib.suppress(FileNotFoundError):

@@ -24,9 +24,11 @@ class Overlay(Backend):
         super().__init__()
         self.base, self.client, self._has_ended = base, getattr(base, "client", None), False
         self._cache = cache
-        # Both are by paths with no symbolic links in them. The files are in the order of their last closes.
+        # Both are by paths with no symbolic links in them. Readers take no lock, so no path ever leaves them.
         self.waiting: dict[str, Finished] = {}
         self._names_in: dict[str, set[str]] = {}
+        # The paths that wait, in the order of their last closes.
+        self._order: dict[str, None] = {}
         # For each stored file that has several names, the one by which it was last written.
         self._last_names: dict[str, str] = {}
 
@@ -34,17 +36,19 @@ class Overlay(Backend):
         return self._files._real_path(self._strip_protocol(path))
 
     def add(self, real: str, file: Finished) -> None:
-        if inode := self._shared_inode(real):
+        inode = self._shared_inode(real)
+        self._order.pop(real, None)
+        self._order[real], self.waiting[real] = None, file
+        if inode:
             self._last_names[inode] = real
-        self.waiting.pop(real, None)
-        self.waiting[real] = file
         while real != "/":
             real, name = posixpath.split(real)
             self._names_in.setdefault(real, set()).add(name)
 
     def end(self) -> list[Finished]:
         """Gives up its files. From then on it is just pactfs, for a program that has kept the cache's `fs`."""
-        files = list(self.waiting.values())
+        files = [self.waiting[real] for real in self._order]
+        self._order = {}
         self.waiting, self._names_in, self._last_names, self._cache, self._has_ended = {}, {}, {}, None, True
         return files
 
@@ -108,8 +112,9 @@ class Overlay(Backend):
             if real not in self._names_in:
                 raise
             found = {}
-        if self._last_names:
-            found.update({name: self.info(name) for name, it in found.items() if it["type"] == "file"})
+        for name, it in found.items():
+            if it["type"] == "file" and (it["islink"] or self._last_names) and (local := self.draft_of(name)):
+                it.update(size=os.path.getsize(local), mtime=os.path.getmtime(local))
         for name in self._names_in.get(real, set()).copy():
             found[posixpath.join(path, name)] = self.info(posixpath.join(path, name))
         return [found[name] if detail else name for name in sorted(found)]

@@ -6,6 +6,7 @@ import os
 import pickle
 import subprocess
 import sys
+import tarfile
 from pathlib import Path
 
 import fsspec
@@ -14,10 +15,12 @@ import numpy
 import pandas
 import pytest
 from conftest import PATIENCE_S
+from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.cached import SimpleCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
 from pactfs import errors
+from pactfs.fsspec import PactFileSystem
 
 KINDS = pytest.mark.parametrize(
     "options", [dict(protocol="simplecache"), dict(protocol="filecache"), dict(protocol="filecache", check_files=True)]
@@ -378,3 +381,111 @@ def test_a_cache_above_keeps_nothing_of_an_aborted_transaction(cache, path, opti
 def test_a_cache_that_is_given_a_ready_wrapper_takes_its_first_write(client, spec, home, path):
     fsspec.filesystem("simplecache", fs=DirFileSystem(home, spec)).pipe("f", b"new")
     assert client.read(path) == b"new"
+
+
+def test_a_closed_files_name_is_no_link(cache, path, tmp_path):
+    with cache.open(path, "wb") as file:
+        file.write(b"data")
+    with tarfile.open(tmp_path / "tar", "w") as archive:
+        assert archive.gettarinfo(file.name).size == 4
+
+
+def test_a_caches_transaction_lists_the_new_size_for_a_link(client, cache, home, path):
+    client.symlink(path, f"{home}/latest")
+    with cache.transaction:
+        cache.pipe(path, b"longer")
+        assert [info["size"] for info in cache.ls(home)] == [6, 6]
+
+
+def test_no_moment_of_a_rewrite_in_a_caches_transaction_shows_the_stored_bytes(cache, path):
+    seen = set()
+
+    def read_at_each_line(frame, *_):
+        if frame.f_code.co_name == "add" and frame.f_code.co_filename.endswith("_overlay.py"):
+            seen.add(cache.cat(path))
+            return read_at_each_line
+
+    with cache.transaction:
+        cache.pipe(path, b"one")
+        usual = sys.gettrace()
+        sys.settrace(read_at_each_line)
+        try:
+            cache.pipe(path, b"two")
+        finally:
+            sys.settrace(usual)
+    assert seen == {b"one", b"two"}
+
+
+def many(cache, paths, mode):
+    return OpenFiles([OpenFile(cache, each, mode) for each in paths], mode=mode, fs=cache)
+
+
+def test_nor_does_a_checked_cache_above_keep_an_aborted_write_that_open_files_read(spec, cache, path):
+    with many(fsspec.filesystem("filecache", fs=spec, check_files=True), [path], "rb") as files:
+        assert files[0].read() == b"old"
+    checked = fsspec.filesystem("filecache", fs=cache, check_files=True, skip_instance_cache=True)
+    with contextlib.suppress(ZeroDivisionError), cache.transaction:
+        cache.pipe(path, b"aborted")
+        with many(checked, [path], "rb") as files:
+            assert files[0].read() == b"aborted"
+        1 / 0
+    assert checked.cat(path) == b"old"
+
+
+class Shouting(PactFileSystem):
+    def put(self, sources, targets, **_):
+        for source, target in zip(sources, targets):
+            self.pipe_file(target, Path(source).read_bytes().upper())
+
+    def get_file(self, rpath, lpath, *_, **__):
+        Path(lpath).write_bytes(b"<" + self.cat_file(rpath) + b">")
+
+
+class Listing(DirFileSystem):
+    def ls(self, path, detail=True, **options):
+        return super().ls(path, detail, **options)
+
+
+def test_a_subclass_of_ours_is_never_skipped(client, path):
+    cache = fsspec.filesystem("simplecache", fs=Shouting(skip_instance_cache=True), skip_instance_cache=True)
+    with cache.transaction:
+        assert cache.cat(path) == b"<old>"
+    cache.pipe(path, b"new")
+    assert (client.read(path), cache.cat(path)) == (b"NEW", b"<NEW>")
+
+
+def test_a_subclass_that_roots_its_paths_has_nothing_stored_outside_its_root(client, home, path):
+    class Rooted(PactFileSystem):
+        @classmethod
+        def _strip_protocol(cls, name):
+            if isinstance(name, list):
+                return [cls._strip_protocol(each) for each in name]
+            name = super()._strip_protocol(name)
+            return name if name.startswith(f"{home}/root") else f"{home}/root{name}"
+
+    cache = fsspec.filesystem("simplecache", fs=Rooted(skip_instance_cache=True), skip_instance_cache=True)
+    with pytest.raises(errors.Invalid, match="could not undo"), cache.transaction:
+        cache.pipe({path: b"mine", f"{home}/g": b"mine"})
+    cache.pipe(path, b"mine")
+    assert (client.read(path), client.read(f"{home}/root{path}")) == (b"old", b"mine")
+
+
+@pytest.mark.parametrize("between", ["subclass", "wrapper", "cache"])
+def test_a_cache_that_is_not_directly_on_ours_saves_one_file_at_a_time(client, spec, cache, home, path, between):
+    beneath = {"subclass": Shouting(skip_instance_cache=True), "wrapper": Listing(home, spec), "cache": cache}[between]
+    above = fsspec.filesystem("simplecache", fs=beneath, skip_instance_cache=True)
+    old, new = ("f", "g") if between == "wrapper" else (path, f"{home}/g")
+    assert above.exists(old)
+    with pytest.raises(FileExistsError):
+        above.pipe_file(old, b"1", mode="create")
+    with pytest.raises(errors.Invalid, match="exclusively"):
+        above.open(new, "xb")
+    with pytest.raises(errors.Invalid, match="several files"):
+        many(above, [old, new], "wb").__enter__()
+    with pytest.raises(errors.Invalid, match="could not undo"), above.transaction:
+        above.pipe(old, b"1")
+    assert (client.listdir(home), client.read(path)) == (["f"], b"old")
+    above.pipe(old, b"2")
+    with many(above, [new], "wb") as files:
+        files[0].write(b"3")
+    assert (client.read(path), client.read(f"{home}/g")) == (b"2", b"3")
