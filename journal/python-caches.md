@@ -31,4 +31,11 @@ The stack is still looked at to meet a cache, to guard its downloads, and to ref
 - A file that is open through a cache cannot be pickled, and one that is dropped unsaved is reported as `FileLost`, like any other.
 - A file that was written in a real transaction or through a checked cache keeps one local copy until the process ends. A process that is killed, or that leaves by `os._exit` as a pool's workers do, leaves its folder of drafts.
 - In `simplecache`'s transaction each call resolves its path's links, at one `stat` for each name in it.
-- That transaction refuses writes if anything but caches and a plain `DirFileSystem` lies between it and pactfs.
+
+## What lies beneath
+
+The overlay and the upload go round the filesystem that the cache was given. Two independent tests found that this skipped the methods of subclasses and wrappers,
+and lost data that 0.6.0 kept. Mending each case had already failed once, and undoing all would have brought the older losses back.
+
+So only a cache that stands on exactly our own classes, with at most plain `DirFileSystem`s between, does so. Any other hands one file at a time to the `put` beneath it, as fsspec does.
+It refuses mode `x`, several files at once, and writes in its own transaction, though 0.6.0 took those.

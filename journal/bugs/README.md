@@ -60,6 +60,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [burst-of-submissions-blocks-all-jobs](burst-of-submissions-blocks-all-jobs.md) | One user's burst of submissions passed the limit on his jobs, and nobody else could submit |
 | [busy-mapping-misses-truncation](busy-mapping-misses-truncation.md) | Under `run --mount`, a store was lost after `pactfs truncate` |
 | [cache-close-after-commit-loses-the-rest](cache-close-after-commit-loses-the-rest.md) | A write after a cached file's `commit` was lost |
+| [cache-create-replaces-a-file-through-a-wrapper](cache-create-replaces-a-file-through-a-wrapper.md) | Through a wrapper, a cache replaced a file in mode `create` |
 | [cache-file-closed-at-exit-is-lost](cache-file-closed-at-exit-is-lost.md) | A cache's file that was closed at exit was lost |
 | [cache-keeps-aborted-write](cache-keeps-aborted-write.md) | A cache kept the writes of an aborted transaction |
 | [cache-keeps-failed-runs-write](cache-keeps-failed-runs-write.md) | A cache can show writes that never committed |
@@ -68,21 +69,30 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-log-closed-by-logging-is-lost-in-silence](cache-log-closed-by-logging-is-lost-in-silence.md) | A log that was written through a cache was lost in silence |
 | [cache-loses-overlapping-append](cache-loses-overlapping-append.md) | Of two overlapping appends through a cache, one was lost |
 | [cache-open-files-append-empties-file](cache-open-files-append-empties-file.md) | An append by `open_files` through a cache replaced the file |
+| [cache-open-files-saves-part-through-a-wrapper](cache-open-files-saves-part-through-a-wrapper.md) | Through a wrapper, a cache saved part of `open_files` |
 | [cache-over-a-cache-keeps-an-aborted-write](cache-over-a-cache-keeps-an-aborted-write.md) | A cache above a cache kept an aborted write |
 | [cache-over-dirfs-refuses-its-first-write](cache-over-dirfs-refuses-its-first-write.md) | A cache that is given a ready `DirFileSystem` refuses its first write (open) |
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
+| [cache-skips-a-subclass-of-pactfilesystem](cache-skips-a-subclass-of-pactfilesystem.md) | A cache skipped the methods of a subclass of `PactFileSystem` |
 | [cache-skips-the-put-of-a-dirfs-subclass](cache-skips-the-put-of-a-dirfs-subclass.md) | A cache skipped the `put` of a subclass of `DirFileSystem` |
 | [cache-splices-dropped-file](cache-splices-dropped-file.md) | A cached file that was dropped was published within the next one for its path |
 | [cache-takes-an-error-for-a-missing-file](cache-takes-an-error-for-a-missing-file.md) | A cache's `exists` took an error for a missing file |
 | [cache-transaction-commits-a-replaced-draft-empty](cache-transaction-commits-a-replaced-draft-empty.md) | A cache's transaction committed a replaced draft empty |
 | [cache-transaction-create-misses-an-existing-file](cache-transaction-create-misses-an-existing-file.md) | In a cache's transaction, `create` missed a stored file |
+| [cache-transaction-is-refused-over-a-wrapper](cache-transaction-is-refused-over-a-wrapper.md) | `simplecache`'s transaction refuses writes through a subclass or a wrapper (open) |
 | [cache-transaction-keeps-the-earlier-write-by-a-hard-link](cache-transaction-keeps-the-earlier-write-by-a-hard-link.md) | A cache's transaction kept the earlier write by a hard link |
+| [cache-transaction-lists-a-links-old-size](cache-transaction-lists-a-links-old-size.md) | A cache's transaction listed a link's old size |
+| [cache-transaction-reads-old-bytes-beside-a-rewrite](cache-transaction-reads-old-bytes-beside-a-rewrite.md) | A cache's transaction read the stored bytes beside a rewrite |
 | [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
 | [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saved half a file |
+| [cache-transaction-that-failed-commits-its-rest](cache-transaction-that-failed-commits-its-rest.md) | The rest of a cache's block commits after a nested one is refused (open) |
+| [cache-transaction-that-failed-lets-its-threads-commit](cache-transaction-that-failed-lets-its-threads-commit.md) | Threads commit outside a cache's failed transaction (open) |
+| [cache-write-outlives-an-aborted-spec-transaction](cache-write-outlives-an-aborted-spec-transaction.md) | A cache's transaction commits a write of an aborted `spec.transaction` within it (open) |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
+| [caches-closed-file-is-archived-as-a-link](caches-closed-file-is-archived-as-a-link.md) | A cached file's earlier local name is archived as a link (open) |
 | [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | A cached file's local name was gone after its upload |
 | [caches-info-drops-an-exclusive-create](caches-info-drops-an-exclusive-create.md) | `info` in `simplecache`'s transaction dropped an exclusive create |
 | [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | Some reads in `simplecache`'s transaction missed its own writes |
@@ -100,6 +110,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [chain-up-to-date-while-predecessor-reruns](chain-up-to-date-while-predecessor-reruns.md) | A job was called up to date while the job before it ran again, or had failed |
 | [chains-own-chmod-makes-it-stale-at-once](chains-own-chmod-makes-it-stale-at-once.md) | A chain's own `chmod` made it stale at once |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
+| [checked-cache-above-keeps-an-aborted-write](checked-cache-above-keeps-an-aborted-write.md) | A checked cache above a cache kept an aborted write |
+| [checked-cache-unpacks-an-inner-caches-old-copy](checked-cache-unpacks-an-inner-caches-old-copy.md) | A checked cache decompresses the old copy of a cache beneath it (open) |
 | [checked-filecache-keeps-old-bytes](checked-filecache-keeps-old-bytes.md) | A checked `filecache` kept old bytes under a new key |
 | [checked-link-count-is-not-validated](checked-link-count-is-not-validated.md) | Two transactions that each counted two links removed both |
 | [checked-version-is-not-validated](checked-version-is-not-validated.md) | Two transactions that checked a file's version both committed |
@@ -845,6 +857,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
 | [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
+| [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reaches the transaction's limit early (open) |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |

@@ -1,0 +1,11 @@
+# `simplecache`'s transaction refuses writes through a subclass or a wrapper (open)
+
+**Showed.** Over a `DirFileSystem` that overrides only `ls`, each write in it raises `Invalid`, and nothing is stored. 0.6.0 committed them at once. The same holds over a subclass of `PactFileSystem` or another cache, and for mode `x` and several `open_files`.
+
+**Cause.** [Only a cache that stands directly on pactfs](../python-caches.md#what-lies-beneath) goes round the filesystem that it was given.
+
+**Fix.** None. Going round them lost data, so the refusal is the lesser harm.
+
+**Test.** `test_a_caches_transaction_commits_through_a_wrapper`, which is expected to fail.
+
+**Found by.** An independent test of [the caches' new writers](../python-caches.md).
