@@ -64,9 +64,10 @@ def key_for_cache(path: str, version: Callable[[str], str]) -> str:
     """A cache must never file old bytes under a new key."""
     many = _callers.call_of(WholeFileCacheFileSystem.open_many)
     if many and not _callers.call_of(CachingFileSystem._check_file):
-        paths, keys = getattr(_last_download, "noted", (None, {}))
+        noted: tuple[object, dict[str, str]] = getattr(_last_download, "noted", (None, {}))
+        paths, keys = noted
         # A download that we did not see, as through another cache, gets a key that nothing will match.
-        return str(keys[path]) if paths is many.f_locals["paths"] and path in keys else uuid.uuid4().hex
+        return keys[path] if paths is many.f_locals["paths"] and path in keys else uuid.uuid4().hex
     # This records the key before a download that may fail.
     if (call := _callers.call_of(WholeFileCacheFileSystem._make_local_details)) and "fn" in call.f_locals:
         with contextlib.suppress(FileNotFoundError):
