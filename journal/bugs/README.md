@@ -6,6 +6,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 |---|---|
 | [abandoned-lease-requests-hold-the-coordinator](abandoned-lease-requests-hold-the-coordinator.md) | Requests for a lease kept the coordinator busy long after their sender had gone |
 | [abandoned-restore-locks-out-a-good-key](abandoned-restore-locks-out-a-good-key.md) | A restore that was given up locked out a good key |
+| [absent-datanode-lets-snapshots-fill-the-disks](absent-datanode-lets-snapshots-fill-the-disks.md) | An absent datanode lifts the bound on a user's snapshots (open) |
 | [accepted-link-hides-later-change](accepted-link-hides-later-change.md) | A job stayed up to date after a change behind a link that `job resume --accept` had named |
 | [account-passes-on-with-files](account-passes-on-with-files.md) | An account passed on with the files that it had left elsewhere |
 | [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |
@@ -408,6 +409,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
+| [late-datanodes-and-new-secrets-revive-a-key](late-datanodes-and-new-secrets-revive-a-key.md) | New secrets and a late datanode let a rollback revive a key (open) |
 | [late-lines-are-lost-at-a-second-takeover](late-lines-are-lost-at-a-second-takeover.md) | A late attempt's record is lost if the scheduler restarts again at once (open) |
 | [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
@@ -672,6 +674,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [renaming-over-snapshots-replaces-them](renaming-over-snapshots-replaces-them.md) | A rename could replace `.snapshots` |
 | [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
 | [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
+| [reopening-program-starves-a-writer](reopening-program-starves-a-writer.md) | A program that keeps opening a file can keep another mount from writing it (open) |
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
 | [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
 | [repair-insists-on-unreachable-rack](repair-insists-on-unreachable-rack.md) | Repair kept choosing a rack that could not reach the source |
