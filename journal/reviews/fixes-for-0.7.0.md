@@ -9,13 +9,15 @@ Each area's fixes then had a test of their own, and so did the first mends of th
 | namenodes, keys and quotas | 4 (2), 4 (3) |
 | the mount | 11 (8), 8 (4) |
 | jobs and scripts | 10 (5), 9 (5) |
-| backups, copies and blocks | 8 (5), 3 (0) |
+| backups, copies and blocks | 8 (5), 5 (0) |
 | Python, Snakemake and Spark | 11 (9), 13 (9) |
+| the last mends of the mount and the namenodes | 3 (1) |
 
 So again most finds came from fixes, and a mend bred nearly as many as the fix that it mended. These were undone, and their bugs are listed again:
 
 - on the mount, [merging stores](../merged-stores.md), giving up a failed close beside an idle writer, converted locks, and readers beside an append after an overwrite
 - refusing Snakemake rules that change hard links
+- freeing an exclusive step's cores before its last process has ended
 - sparing a killed `--afresh`'s draft
 - taking only signed revocations during a rollback
 
@@ -54,6 +56,8 @@ of pruning an older release's backups and of copies that cannot move aside; and 
 
 That is 31% slower, where [0.6.0](fixes-for-0.6.0.md#the-night) was 18%, with 5% more CPU. The slow runs are those with the long stalls. The cause has not been measured.
 Two new costs are likely parts of it: a commit of blocks [waits for a datanode's fsync](../bugs/last-blocks-are-deleted-after-a-rollback.md), and a task that dirties a page waits for `syncfs`.
+
+`verify/upgrade` passed from `2005ecfe` to a debug build of `b747e913`.
 
 ## Leads with no script
 

@@ -4,6 +4,13 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## With 0.6.0
+
+Seed 18202, with the flags below, ran on `2005ecfe` at a load of 50 to 110. Its 18th fault was a power cut during the retirement of a dead namenode, and [writes waited](../bugs/interrupted-change-of-namenodes.md) until the run was stopped. It was not judged.
+The rig now starts that namenode again once it has recorded the breach, so that the rest of such a run tests something.
+
+The 13 acceptance checks of one program passed. So did the 181 older reproductions that need no Python package and still apply.
+
 ## Among the fixes for 0.6.0
 
 `verify/faults/run --minutes 30 --racks --harsh --operations --streams`, seed 18201, ran on `f1aeaddc` at a load of 50 to 130: 81 faults and 223,120 transactions.
