@@ -479,6 +479,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
 | [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read loses its stores in silence (open) |
 | [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
+| [mapping-made-during-a-search-loses-its-lease](mapping-made-during-a-search-loses-its-lease.md) | A mapping that is made during a slow search loses its lease (open) |
 | [mapping-made-writable-later-loses-its-stores](mapping-made-writable-later-loses-its-stores.md) | A mapping that `mprotect` made writable lost its stores |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
 | [mapping-undoes-confirmed-write](mapping-undoes-confirmed-write.md) | A store through a mapping undid confirmed bytes elsewhere in its page |
@@ -501,6 +502,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [moved-link-is-forgotten](moved-link-is-forgotten.md) | A writer lost a link that it had made, if that link's folder had moved |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
+| [namenode-aborts-on-a-read-error](namenode-aborts-on-a-read-error.md) | A namenode aborts when its disk fails a read (open) |
 | [namenodes-shed-and-stay-full](namenodes-shed-and-stay-full.md) | Namenodes shed a snapshot and stayed full |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
 | [names-send-escapes-to-terminals](names-send-escapes-to-terminals.md) | `ls` and `snapshot list` sent other users' escapes to the terminal |

@@ -11,7 +11,7 @@ Each area's fixes then had a test of their own, and so did the first mends of th
 | jobs and scripts | 10 (5), 9 (5) |
 | backups, copies and blocks | 8 (5), 5 (0) |
 | Python, Snakemake and Spark | 11 (9), 13 (9) |
-| the last mends of the mount and the namenodes | 3 (1) |
+| the last mends of the mount and the namenodes | 4 (2) |
 
 So again most finds came from fixes, and a mend bred nearly as many as the fix that it mended. These were undone, and their bugs are listed again:
 

@@ -4,6 +4,11 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## Among the fixes for 0.7.0
+
+`verify/faults/run --minutes 30 --racks --harsh --operations --streams`, seed 18201, ran on `ac9b14b6` at a load of 60 to 170, with the tightened judges: 57 faults and 100,866 transactions. It was run by an author of the code.
+`progress` and `streams` held, which this seed had broken before. It **broke `alive`**: under errors on every namenode's disk, [all three aborted](../bugs/namenode-aborts-on-a-read-error.md). The other 36 verdicts held.
+
 ## With 0.6.0
 
 Seed 18202, with the flags below, ran on `2005ecfe` at a load of 50 to 110. Its 18th fault was a power cut during the retirement of a dead namenode, and [writes waited](../bugs/interrupted-change-of-namenodes.md) until the run was stopped. It was not judged.
