@@ -83,6 +83,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-transaction-create-misses-an-existing-file](cache-transaction-create-misses-an-existing-file.md) | In a cache's transaction, `create` missed a stored file |
 | [cache-transaction-is-refused-over-a-wrapper](cache-transaction-is-refused-over-a-wrapper.md) | `simplecache`'s transaction refuses writes through a subclass or a wrapper (open) |
 | [cache-transaction-keeps-the-earlier-write-by-a-hard-link](cache-transaction-keeps-the-earlier-write-by-a-hard-link.md) | A cache's transaction kept the earlier write by a hard link |
+| [cache-transaction-lists-a-link-to-a-new-file-as-dangling](cache-transaction-lists-a-link-to-a-new-file-as-dangling.md) | A cache's transaction lists a link to its new file as dangling (open) |
 | [cache-transaction-lists-a-links-old-size](cache-transaction-lists-a-links-old-size.md) | A cache's transaction listed a link's old size |
 | [cache-transaction-reads-old-bytes-beside-a-rewrite](cache-transaction-reads-old-bytes-beside-a-rewrite.md) | A cache's transaction read the stored bytes beside a rewrite |
 | [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
@@ -93,9 +94,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
+| [caches-aborted-transaction-keeps-changes-over-a-wrapper](caches-aborted-transaction-keeps-changes-over-a-wrapper.md) | A cache's aborted transaction keeps changes that went through a wrapper (open) |
 | [caches-closed-file-is-archived-as-a-link](caches-closed-file-is-archived-as-a-link.md) | A cached file's earlier local name is archived as a link (open) |
 | [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | A cached file's local name was gone after its upload |
 | [caches-info-drops-an-exclusive-create](caches-info-drops-an-exclusive-create.md) | `info` in `simplecache`'s transaction dropped an exclusive create |
+| [caches-local-name-dangles-after-a-later-write](caches-local-name-dangles-after-a-later-write.md) | A cached file's local name goes when its path is written in a transaction (open) |
 | [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | Some reads in `simplecache`'s transaction missed its own writes |
 | [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returned though the first had failed |
 | [caches-transaction-keeps-the-earlier-writer](caches-transaction-keeps-the-earlier-writer.md) | In `simplecache`'s transaction the writer that closed last could lose |
@@ -223,6 +226,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
+| [exclusive-retry-overlaps-a-pythons-subprocess](exclusive-retry-overlaps-a-pythons-subprocess.md) | A killed exclusive step's tool writes over its retry's result (open) |
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
 | [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |

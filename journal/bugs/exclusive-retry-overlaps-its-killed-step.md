@@ -4,7 +4,7 @@
 
 **Cause.** [A fix](exclusive-step-waits-for-an-ended-steps-helper.md) left the cores to `srun` alone, which dies before its step does.
 
-**Fix.** That change is undone: every process of a step holds its cores again, as in 0.6.0.
+**Fix.** That change is undone: each process of a step [that inherits its descriptors](exclusive-retry-overlaps-a-pythons-subprocess.md) holds its cores again, as in 0.6.0.
 
 At first the dead man's switch held them too, and let go at once only if the step had succeeded. But a step with `trap 'exit 0' TERM` succeeds while its program writes on, over the retry.
 The switch of a failed step also kept all of the script's descriptors, and so its `flock`. Killing the step after any signal was rejected, since a program may be saving its state when the shell around it dies.

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import os
 import subprocess
 import sys
 import tarfile
@@ -160,3 +161,32 @@ def test_a_caches_transaction_commits_through_a_wrapper(client, spec, home):
     with cache.transaction:
         cache.pipe({"a": b"1", "b": b"2"})
     assert client.listdir(home) == ["a", "b"]
+
+
+@open_bug("caches-aborted-transaction-keeps-changes-over-a-wrapper")
+def test_a_caches_aborted_transaction_removes_nothing_through_a_wrapper(client, spec, home):
+    client.put(f"{home}/a", b"old")
+    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), skip_instance_cache=True)
+    cache.exists("a")
+    with contextlib.suppress(ZeroDivisionError, errors.Invalid), cache.transaction:
+        cache.rm("a")
+        1 / 0
+    assert client.listdir(home) == ["a"]
+
+
+@open_bug("cache-transaction-lists-a-link-to-a-new-file-as-dangling")
+def test_a_caches_transaction_lists_a_link_to_its_new_file(client, cache, home):
+    client.symlink(target="new", path=f"{home}/link")
+    with cache.transaction:
+        cache.pipe(f"{home}/new", b"data")
+        assert [it["size"] for it in cache.ls(home, detail=True)] == [4, 4]
+
+
+@open_bug("caches-local-name-dangles-after-a-later-write")
+def test_a_closed_files_name_outlasts_a_later_write_in_a_transaction(spec, cache, home):
+    with cache.open(f"{home}/f", "wb") as file:
+        file.write(b"one")
+    name = file.name
+    with spec.transaction:
+        cache.pipe(f"{home}/f", b"two")
+    assert os.path.exists(name)
