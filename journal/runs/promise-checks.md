@@ -9,6 +9,12 @@ Unless a note says so, no breach below was one that starvation explains.
 `verify/faults/run --minutes 30 --racks --harsh --operations --streams`, seed 18201, ran on `ac9b14b6` at a load of 60 to 170, with the tightened judges: 57 faults and 100,866 transactions. It was run by an author of the code.
 `progress` and `streams` held, which this seed had broken before. It **broke `alive`**: under errors on every namenode's disk, [all three aborted](../bugs/namenode-aborts-on-a-read-error.md). The other 36 verdicts held.
 
+Seed 18202, with its flags below, ran on the same program with 0.6.0's Python package, at a load of 60 to 210: 108 faults and 55,289 transactions. 35 verdicts held.
+It **broke `progress`** 10 times. One was [the interrupted retirement](../bugs/interrupted-change-of-namenodes.md), for 187 s. Three that were read were stalls of 2.5 to 3.8 s under one fault, which the load may explain.
+It **broke `apart`** 47 times, all in the Python client's appends and writes. Whether the package reads something for them, or the judge is wrong, has not been looked into.
+
+At a load of about 200, `others_commits_pass_a_users_queue_of_long_ones` failed once: the other user's session was refused as "overloaded". The admission of requests is as in 0.6.0.
+
 ## With 0.6.0
 
 Seed 18202, with the flags below, ran on `2005ecfe` at a load of 50 to 110. Its 18th fault was a power cut during the retirement of a dead namenode, and [writes waited](../bugs/interrupted-change-of-namenodes.md) until the run was stopped. It was not judged.
