@@ -974,6 +974,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
 | [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read (open) |
+| [upgrade-test-takes-the-schedulers-transaction](upgrade-test-takes-the-schedulers-transaction.md) | A test of upgrades looked at the scheduler's transaction, and not its own |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
 | [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |

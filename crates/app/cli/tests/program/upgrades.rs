@@ -27,13 +27,13 @@ fn a_new_format_is_stored_only_once_it_is_finalized_and_old_nodes_are_then_refus
     };
     let host_as_stored = || {
         let mut batch = cluster.batch();
-        batch.ok(json!({"op": "begin", "txn": "t"}));
+        let txid = batch.ok(json!({"op": "begin", "txn": "t"}))["txid"].clone();
         batch.ok(json!({"op": "stat", "txn": "t", "path": "/in"}));
         restart("pactfs", cluster.json("status")["coordinator"].as_str().unwrap());
         batch.ok(json!({"op": "stat", "txn": "t", "path": "/"}));
         let open = cluster.json("txn list");
-        // An earlier batch was killed, and its transaction is open until its lease ends.
-        open.as_array().unwrap().iter().rfind(|open| open["user"] == "admin").unwrap()["host"].clone()
+        // The scheduler may have transactions of the same user's.
+        open.as_array().unwrap().iter().find(|open| open["txid"] == txid).unwrap()["host"].clone()
     };
 
     restart("pactfs", "arb1 arb2 nn1 nn2 nn3 dn1 dn2 dn3 sched1 worker1");
