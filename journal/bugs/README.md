@@ -605,6 +605,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [python-file-splices-put](python-file-splices-put.md) | In a transaction, a Python file goes on in what `put` has written over it |
 | [python-lost-file-hidden-from-run](python-lost-file-hidden-from-run.md) | `pactfs run` and tasks committed without a file that a Python process had lost |
 | [python-missing-snapshot-looks-empty](python-missing-snapshot-looks-empty.md) | A snapshot that did not exist looked like an empty filesystem |
+| [python-open-conflicts-on-the-size](python-open-conflicts-on-the-size.md) | Opening a file in a Python transaction conflicted with any change of its size |
 | [python-publishes-half-a-file](python-publishes-half-a-file.md) | A Python program's clean-up published half a file |
 | [python-reader-never-recovers](python-reader-never-recovers.md) | After one read had timed out, a Python reader raised the same error for ever |
 | [python-rename-splits-open-file](python-rename-splits-open-file.md) | A file that was renamed while open was split in two |

@@ -208,13 +208,31 @@ class Files:
 
     def _open_transactional(self, path: str, letter: str, both_ways: bool, parents: bool) -> _io.Transactional:
         files, commit = self._for_updating() if both_ways else (self._native.consistent(), None)
-        if letter == "r":
+        pin = None
+        if letter != "r":
+            _native.Writer(files, path, letter, parents).finish()
+            pin = self._resolve(path) if self._in_transaction else None
+        elif self._in_transaction:
+            pin = self._resolve_for_reading(path)
+        else:
             # It takes the snapshot and checks the path, and puts no byte in the read set.
             files.read(path, 0, 0)
-        else:
-            _native.Writer(files, path, letter, parents).finish()
-        pin = self._resolve(path) if self._in_transaction else None
         return _io.Transactional(files, path, letter + "b" + "+" * both_ways, commit, pin)
+
+    def _resolve_for_reading(self, path: str) -> tuple[str, str]:
+        """As `_resolve`, for a file that may be read. A `stat` of it would conflict with any change of its size."""
+        inode = json.dumps(json.loads(self._native.version(path))["inode"])
+        for _ in range(_LINKS_MAX + 1):
+            try:
+                self._native.expect(path, inode)
+                return path, inode
+            except errors.NotFound:
+                if (target := self._basic_stat(path, follow_symlinks=False).target) is None:
+                    # Another thread or process of this transaction has just replaced the file.
+                    break
+            path = posixpath.join(posixpath.dirname(path), self._native.link_destination(target))
+            path = posixpath.join(self._real_path(posixpath.dirname(path)), posixpath.basename(path))
+        return self._resolve(path)
 
     def _resolve(self, path: str) -> tuple[str, str]:
         """A path, with no link at its end, to what `path` leads to; and the inode there."""

@@ -141,3 +141,34 @@ def test_two_transactions_that_patch_different_parts_of_a_file_both_commit(clien
                 file.seek(offset, 2)
                 file.write(b"x")
     assert client.read(f"{home}/f") == b"x..x"
+
+
+@pytest.mark.parametrize("name", ["folder/f", "link", "chain", "door/far"])
+@pytest.mark.parametrize(("mode", "buffering"), [("r+b", -1), ("r+b", 0), ("rb", 0)])
+def test_opening_a_file_does_not_conflict_with_a_change_of_its_size(client, home, name, mode, buffering):
+    client.put(f"{home}/folder/f", b"....")
+    client.mkdir(f"{home}/folder/inner")
+    links = {"link": f"{home}/folder/f", "chain": "door/far", "door": "folder/inner", "folder/inner/far": "../f"}
+    for link, target in links.items():
+        client.symlink(target, f"{home}/{link}")
+    with client.transaction() as txn:
+        with txn.open(f"{home}/{name}", mode, buffering=buffering) as file:
+            file.seek(1)
+            if file.writable():
+                file.write(b"x")
+            else:
+                assert file.read(1) == b"."
+                txn.write(f"{home}/folder/f", 1, b"x")
+        client.append(f"{home}/folder/f", b"more")
+    assert client.read(f"{home}/folder/f") == b".x..more"
+
+
+@pytest.mark.parametrize("look", [lambda file: file.seek(0, 2), lambda file: file.read(), lambda file: file.read(5)])
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_finding_an_open_files_end_conflicts_with_a_change_of_its_size(client, home, mode, look):
+    client.put(f"{home}/f", b"....")
+    with pytest.raises(pactfs.Conflict), client.transaction() as txn:
+        with txn.open(f"{home}/f", mode, buffering=0) as file:
+            look(file)
+        txn.put(f"{home}/result", b"")
+        client.append(f"{home}/f", b"more")
