@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import tempfile
 import time
 
 from common import content, crc
@@ -87,7 +88,7 @@ class Peeker(Lane):
                 for _ in range(draw.choice([1, 3, 20])):
                     start = now()
                     if current["send"]:
-                        with open(os.memfd_create("sent"), "wb") as sink:
+                        with tempfile.TemporaryFile() as sink:
                             calls.append({"op": "send", "start": start, "got": os.sendfile(sink.fileno(), file, 0, 1 << 20), "end": now()})
                     elif draw.random() < 0.2:
                         calls.append({"op": "size", "start": start, "got": os.fstat(file).st_size, "end": now()})
