@@ -356,6 +356,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
 | [hung-open-keeps-a-new-disk-out](hung-open-keeps-a-new-disk-out.md) | A disk that hung as it was opened kept its replacement from being served |
 | [hung-open-keeps-its-own-disk-out](hung-open-keeps-its-own-disk-out.md) | A disk that hangs as it opens can keep its replacement out (open) |
+| [idle-mapping-keeps-out-all-writers](idle-mapping-keeps-out-all-writers.md) | An idle, writable mapping keeps all other clients from writing its file (open) |
 | [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
 | [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |
@@ -547,6 +548,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-damaged-manifest-hides-all-points](one-damaged-manifest-hides-all-points.md) | One damaged manifest kept `backup list` from showing any point |
+| [one-datanode-revokes-a-user-in-a-restore](one-datanode-revokes-a-user-in-a-restore.md) | During a restore of the metadata, one datanode can revoke any user (open) |
 | [one-dead-datanode-stops-all-shedding](one-dead-datanode-stops-all-shedding.md) | One dead datanode kept a full cluster from shedding snapshots |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
@@ -690,6 +692,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-cancellation-ends-next-job](repeated-cancellation-ends-next-job.md) | One `job cancel` could end two jobs |
 | [repeated-commits-stall-all-commits](repeated-commits-stall-all-commits.md) | Repeats of one user's commits that lacked receipts held up everybody's |
 | [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlived a restore that was given up |
+| [repeated-submit-fails-the-next-job](repeated-submit-fails-the-next-job.md) | A job that was submitted twice fails the one after it for a later change (open) |
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
@@ -833,6 +836,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
+| [snakemake-cannot-remove-an-unreadable-file](snakemake-cannot-remove-an-unreadable-file.md) | A Snakemake rule cannot remove a file that its submitter may not read (open) |
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
 | [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs (open) |
 | [snakemake-copy-onto-a-hard-link-keeps-it-linked](snakemake-copy-onto-a-hard-link-keeps-it-linked.md) | A Snakemake rule's `cp -a` onto a hard link can leave it linked (open) |
@@ -849,6 +853,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snakemake-renamed-copy-writes-into-the-backup](snakemake-renamed-copy-writes-into-the-backup.md) | A Snakemake rule's renamed copy overwrote a hard-linked backup |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
+| [snakemake-rule-sees-one-link](snakemake-rule-sees-one-link.md) | In a Snakemake rule, every file seems to have one link (open) |
 | [snakemake-touch-undoes-a-chmod-by-another-link](snakemake-touch-undoes-a-chmod-by-another-link.md) | A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link (open) |
 | [snakemake-undone-write-gives-old-bytes-by-another-link](snakemake-undone-write-gives-old-bytes-by-another-link.md) | A Snakemake rule that writes a file and puts it back reads old bytes by another link (open) |
 | [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |
@@ -929,6 +934,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
 | [tests-of-runs-need-a-roomy-disk](tests-of-runs-need-a-roomy-disk.md) | Two tests of shelved runs failed on a machine whose disk was nearly full |
+| [third-fragment-waits-in-a-rack](third-fragment-waits-in-a-rack.md) | While a block is coded on uneven racks, one rack gets three fragments (open) |
 | [third-job-of-chain-turns-up-to-date-again](third-job-of-chain-turns-up-to-date-again.md) | The last job of a chain was up to date again once the first had been run again |
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |

@@ -8,6 +8,6 @@
 
 **Why no rule can decide it.** The overlay refuses a folder's rename before it asks the snapshot anything, and `mv` then runs the very code of `cp -a` and `rm -r`. Failing both would refuse every `mv` of a folder that holds another's file, which now comes out right. That argues nothing for the second way, for which no fix has been tried.
 
-**Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`. `test_so_is_a_copy_of_anothers_folder` is expected to fail. The second way has none.
+**Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`. `test_so_is_a_copy_of_anothers_folder` is expected to fail, and so is `test_a_rule_that_links_or_else_copies_anothers_file_may_change_the_result`.
 
 **Found by.** An independent test of that fix.

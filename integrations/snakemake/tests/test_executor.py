@@ -556,6 +556,33 @@ def test_a_removal_does_not_pass_over_a_file_that_the_submitter_may_not_read(wor
     assert "you may not read it" in run_as(workflow, "bob", code=1)
 
 
+@open_bug("snakemake-cannot-remove-an-unreadable-file")
+def test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read(workflow):
+    workflow.write('rule clear:\n    output: touch("out")\n    shell: "rm -rf shared"\n')
+    (workflow / "shared").mkdir()
+    (workflow / "shared").chmod(0o777)
+    (workflow / "shared/private").touch(0o600)
+    run_as(workflow, "dora")
+    assert workflow.names() == ["out"]
+
+
+@open_bug("snakemake-rule-sees-one-link")
+def test_a_rule_sees_how_many_links_a_file_has(workflow):
+    workflow.write('rule count:\n    output: "out"\n    shell: "stat -c %h a > out"\n')
+    (workflow / "a").touch()
+    os.link(workflow / "a", workflow / "b")
+    workflow.run()
+    assert (workflow / "out").read_text() == "2\n"
+
+
+@open_bug("snakemake-copy-of-anothers-file-stays-theirs")
+def test_a_rule_that_links_or_else_copies_anothers_file_may_change_the_result(workflow):
+    workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out || cp ref out; printf + >> out"\n')
+    (workflow / "ref").write_text("ACGT")
+    run_as(workflow, "erin")
+    assert [(workflow / name).read_text() for name in ("ref", "out")] == ["ACGT", "ACGT+"]
+
+
 def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(workflow):
     workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out"\n')
     (workflow / "ref").write_text("ACGT")

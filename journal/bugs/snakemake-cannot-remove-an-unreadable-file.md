@@ -1,0 +1,11 @@
+# A Snakemake rule cannot remove a file that its submitter may not read (open)
+
+**Showed.** A rule's `rm -rf` of a folder fails its job if the submitter may remove a file there but not read it. Nothing changes. In 0.4.0 the job succeeded, and left that file in silence.
+
+**Cause.** A removal must not take a file that another has rewritten since the snapshot. The version is an extended attribute, which only a reader may ask for.
+
+**Fix.** None has been tried. The snapshot could tell the version by the folder, as `ls --json` does.
+
+**Test.** `test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read`, which is expected to fail.
+
+**Found by.** A comparison of the manual with that of 0.4.0.
