@@ -28,6 +28,14 @@ Its disks now have 48 MiB, which fill in about a quarter of its rounds. The floo
 `others_commits_pass_a_users_queue_of_long_ones` failed in about one run of three at loads over 50. A request that has waited 2 s for its turn is told to come back, and the test's bare callers took that for a failure.
 Both users now ask again, as clients do. The bound on how many of the flood's commits may go first is the same.
 
+## With 0.7.0
+
+CI failed on `0efe7ad2` for [a test's own mistake](../bugs/upgrade-test-takes-the-schedulers-transaction.md). We then ran the Rust tests 24 at a time, at loads of up to 300.
+
+| test | failures | cause | change |
+|---|---|---|---|
+| `it_ends_when_unmounted_and_commits_open_files_when_stopped` | 1 | Reasoned: it searched the namespace of every process that names its folder, and other namespaces keep copies of mounts. Ours had no such mount a minute later, and nothing was left that could have removed one. We did not find which process it was. | It reads our own table, in which the mount was made. |
+
 ## An independent reading of five changes
 
 Nothing was run for these verdicts.

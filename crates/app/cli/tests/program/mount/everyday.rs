@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use super::{Mounted, cluster, has_mounts};
+use super::{Mounted, cluster, has_mounts_here};
 use crate::support::{eventually, random_bytes};
 
 #[test]
@@ -254,7 +254,7 @@ fn it_ends_when_unmounted_and_commits_open_files_when_stopped() {
     let mut file = File::create(mounted.path("f")).unwrap();
     file.write_all(b"still open").unwrap();
     drop(mounted);
-    assert!(!has_mounts(cluster.scratch()));
+    assert!(!has_mounts_here(cluster.scratch()));
     assert_eq!(cluster.cat("/f"), b"still open");
 }
 
@@ -265,7 +265,7 @@ fn a_bad_folder_or_an_unreachable_cluster_says_what_to_do() {
     cluster.try_sh("pactfs mount cluster").failed(1, "name an empty folder");
     cluster.down().unwrap();
     cluster.try_sh("mkdir mount; pactfs mount --timeout 200ms mount").failed(1, "pactfs status");
-    assert!(!has_mounts(cluster.scratch()));
+    assert!(!has_mounts_here(cluster.scratch()));
 }
 
 /// Through the page cache, a reader got the zeros that pad the last page whenever another's `stat` raised the size.

@@ -134,6 +134,11 @@ impl Drop for Mounted {
     }
 }
 
+/// Whether our own namespace, which a plain `pactfs mount` shares, has something mounted at or below `folder`.
+fn has_mounts_here(folder: &Path) -> bool {
+    String::from_utf8_lossy(&std::fs::read("/proc/self/mounts").unwrap()).contains(folder.to_str().unwrap())
+}
+
 /// Whether we, or any process that works in or was told of `folder`, have something mounted at or below it. Others are left
 /// out: where `/` is not a shared mount, another test's namespace keeps a copy of whatever was mounted when it was made.
 fn has_mounts(folder: &Path) -> bool {
@@ -145,8 +150,8 @@ fn has_mounts(folder: &Path) -> bool {
             || names(process.join("cmdline"))
             || process.join("cwd").read_link().is_ok_and(|cwd| cwd.starts_with(folder))
     };
-    let processes = std::fs::read_dir("/proc").unwrap().flatten().map(|process| process.path()).filter(is_ours);
-    processes.chain(["/proc/self".into()]).any(|process| names(process.join("mounts")))
+    let mut processes = std::fs::read_dir("/proc").unwrap().flatten().map(|process| process.path()).filter(is_ours);
+    has_mounts_here(folder) || processes.any(|process| names(process.join("mounts")))
 }
 
 /// Runs a script in an empty folder on the local disk, under an everyday mount, and as a transaction, the last two as
