@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.cached import CachingFileSystem, WriteCachedTransaction
 
 from . import _callers, errors
 
@@ -47,7 +47,10 @@ def adopt_calling_caches() -> None:
 
 def check_none_has_transaction(filesystem: object) -> None:
     """A cache hands out most of our methods as its own, so their calls cannot be told from those made on us."""
-    caches = (cache for reference in _caches.valuerefs() if (cache := reference()) is not None)
+    met = (cache for reference in _caches.valuerefs() if (cache := reference()) is not None)
+    # One that we have not met has fsspec's own transaction, which uploads its files before it ends.
+    others = () if _callers.call_of(WriteCachedTransaction.complete) else _kept_by_fsspec(CachingFileSystem)
+    caches = itertools.chain(met, others)
     above = (cache for cache in caches if cache._intrans and _is_on(cache, filesystem))
     for wrapper in itertools.chain(above, _calling(_callers.frames())):
         if wrapper._intrans:
@@ -62,10 +65,31 @@ def could_not_undo(wrapper: str) -> BaseException:
     )
 
 
+def _kept_by_fsspec(kind: Any) -> Iterator[Any]:
+    """A cache that was given a ready wrapper has made no call on us, but is among the instances that fsspec reuses."""
+    yield from list(kind._cache.values())
+    for subclass in kind.__subclasses__():
+        yield from _kept_by_fsspec(subclass)
+
+
 def _is_on(cache: Any, filesystem: object) -> bool:
-    """In `simplecache`'s transaction an overlay lies between them."""
+    """Through any number of wrappers, whatever each calls the filesystem that it holds."""
     beneath = _own(cache).get("fs")
-    return filesystem is beneath or (beneath is not None and filesystem is _own(beneath).get("base"))
+    # In `simplecache`'s transaction an overlay lies between them. One that is further down refuses for itself.
+    layers, seen = [beneath, _own(beneath).get("base")] if beneath is not None else [], set()
+    while layers:
+        layer = layers.pop()
+        if layer is filesystem:
+            return True
+        if _is_wrapper(layer) and id(layer) not in seen:
+            seen.add(id(layer))
+            layers.extend(_own(layer).values())
+    return False
+
+
+def _is_wrapper(layer: object) -> bool:
+    kind = type(layer)
+    return issubclass(kind, AbstractFileSystem) and not hasattr(kind, "_files_to_change")
 
 
 def _calling(frames: Iterable[FrameType]) -> Iterator[Any]:

@@ -164,10 +164,9 @@ def test_a_caches_transaction_commits_through_a_wrapper(client, spec, home):
 
 
 @open_bug("caches-aborted-transaction-keeps-changes-over-a-wrapper")
-def test_a_caches_aborted_transaction_removes_nothing_through_a_wrapper(client, spec, home):
+def test_the_aborted_transaction_of_a_cache_that_nothing_lists_removes_nothing(client, spec, home):
     client.put(f"{home}/a", b"old")
     cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), skip_instance_cache=True)
-    cache.exists("a")
     with contextlib.suppress(ZeroDivisionError, errors.Invalid), cache.transaction:
         cache.rm("a")
         1 / 0

@@ -4,8 +4,10 @@ import contextlib
 
 import fsspec
 import pytest
+from fsspec.implementations.dirfs import DirFileSystem
 
 from pactfs import errors
+from pactfs.fsspec import PactFileSystem
 
 
 def write(wrapper, path):
@@ -17,6 +19,8 @@ CHANGES = {
     "open": write,
     "pipe": lambda wrapper, path: wrapper.pipe(path, b"new"),
     "touch": lambda wrapper, path: wrapper.touch(path),
+    "write_bytes": lambda wrapper, path: wrapper.write_bytes(path, b"new"),
+    "put": lambda wrapper, path: wrapper.put(__file__, path),
     "rm": lambda wrapper, path: wrapper.rm(path),
     "mv": lambda wrapper, path: wrapper.mv(path, f"{path}.moved"),
 }
@@ -41,6 +45,61 @@ def test_a_wrappers_failed_transaction_changes_nothing(client, home, kind, chang
     assert client.listdir(home) == ["f"] and client.read(f"{home}/f") == b"old"
     with wrapper.fs.transaction:
         write(wrapper, f"{top}f")
+    assert client.read(f"{home}/f") == b"new"
+
+
+class Subclass(PactFileSystem):
+    pass
+
+
+class Forwarding(fsspec.AbstractFileSystem):
+    def __init__(self, inner):
+        super().__init__()
+        self.inner, self.me = inner, self
+
+    def put(self, sources, targets):
+        for source, target in zip(sources, targets):
+            self.inner.put_file(source, target)
+
+    def rm(self, path):
+        self.inner.rm(path)
+
+
+@pytest.mark.parametrize("between", ["dir", "cache", "dir over a subclass"])
+@pytest.mark.parametrize("kind", ["filecache", "simplecache", "blockcache"])
+def test_nor_does_that_of_a_cache_over_other_layers(client, home, kind, between):
+    client.put(f"{home}/f", b"old")
+    beneath, top = wrap("filecache" if between == "cache" else "dir", home)
+    if between == "dir over a subclass":
+        beneath = DirFileSystem(home, Subclass(skip_instance_cache=True), skip_instance_cache=True)
+    cache = fsspec.filesystem(kind, fs=beneath, skip_instance_cache=True)
+    assert cache.exists(f"{top}f")
+    for change in "write_bytes", "put", "touch", "rm", "mv":
+        with pytest.raises((ZeroDivisionError, errors.Invalid)), cache.transaction:
+            CHANGES[change](cache, f"{top}f")
+            1 / 0
+        assert client.listdir(home) == ["f"] and client.read(f"{home}/f") == b"old"
+    cache.rm(f"{top}f")
+    assert client.listdir(home) == []
+
+
+@pytest.mark.parametrize("is_own_kind", [False, True])
+@pytest.mark.parametrize("kind", ["filecache", "simplecache"])
+def test_nor_that_of_a_cache_which_has_yet_to_call_pactfs(client, home, tmp_path, kind, is_own_kind):
+    client.put(f"{home}/f", b"old")
+    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
+    beneath, path = (Forwarding(spec), f"{home}/f") if is_own_kind else (DirFileSystem(home, spec), "f")
+    cache = fsspec.filesystem(kind, fs=beneath, cache_storage=str(tmp_path))
+    with pytest.raises(errors.Invalid, match="could not undo"), cache.transaction:
+        cache.rm(path)
+    assert client.listdir(home) == ["f"]
+
+
+def test_such_a_cache_still_uploads_through_its_wrapper(client, home, tmp_path):
+    beneath = Forwarding(fsspec.filesystem("pactfs", skip_instance_cache=True))
+    cache = fsspec.filesystem("simplecache", fs=beneath, cache_storage=str(tmp_path))
+    with cache.transaction:
+        write(cache, f"{home}/f")
     assert client.read(f"{home}/f") == b"new"
 
 
