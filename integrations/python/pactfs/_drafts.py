@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable
 from typing import IO, TYPE_CHECKING, Any, NamedTuple, cast
 
-from . import _io, _native, errors
+from . import _io, _native, _writers, errors
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -109,6 +109,7 @@ class Draft(_io.Raw):
         return self._file.seek(offset, whence)
 
     def truncate(self, size: int | None = None, /) -> int:
+        self.open_writers.forget()
         return self._file.truncate(size)
 
     def readinto(self, buffer: WriteableBuffer, /) -> int:
@@ -169,11 +170,11 @@ class _AsFsspecs(_io._AllOrNothing):
 
 
 class _Writer(_AsFsspecs, io.BufferedWriter):
-    pass
+    write, _plain_write = _writers.write, io.BufferedWriter.write
 
 
 class _Random(_AsFsspecs, io.BufferedRandom):
-    pass
+    write, _plain_write = _writers.write, io.BufferedRandom.write
 
 
 def buffered(draft: Draft, cache: Any) -> IO[bytes]:

@@ -5,7 +5,8 @@ transaction: the caller's, or one of its own that commits when it closes.
 
 Python has one `close` for "done" and for "clean up", and libraries call it for both. The rule here goes only by what
 Python states. A file is discarded if an exception leaves its block, if it is closed while this thread or the one that
-opened it handles a newer exception, if a finalizer closes it, or if it is never closed. Any other `close` saves it.
+opened it handles a newer exception, if a finalizer closes it, or if it is never closed. Any other `close` saves it,
+unless one of `_writers` still owes the file its end.
 
 No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, a
 binary file of fsspec's, which a library may hold, fails the process's next change or its exit (`_losses`).
@@ -25,7 +26,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
-from . import _callers, _losses, _native, errors
+from . import _callers, _losses, _native, _writers, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -78,6 +79,7 @@ class Raw(io.RawIOBase):
         self._close_error: BaseException | None = None
         # One that fails or is interrupted stays counted. Buffers would repeat it, and compressors leave it out.
         self.writes_begun = 0
+        self.open_writers = _writers.OpenWriters()
         # Whether the rest of its transaction must not commit: it was lost with nobody told, or a part has gone in.
         self.spoils = False
         # A buffer drops what it had gathered for a read that fails, and the next would go on beyond that.
@@ -151,6 +153,9 @@ class Raw(io.RawIOBase):
                 raise errors._of("invalid", message)
             if self.writes_begun:
                 raise errors._of("invalid", f"a write to {self.name} did not finish; write the file again")
+            if writer := self.open_writers.unfinished():
+                message = f"{self.name} is discarded, since the {writer} that writes it is still open; close that first"
+                raise errors._of("invalid", message)
             finish()
             self._unsaved = self.spoils = self.failed_to_close = False
         finally:
@@ -332,6 +337,7 @@ class Blind(Raw):
             self.writes_begun += 1
             raise errors._of("conflict", f"{self.name} has changed since it was opened, so it is not truncated")
         self._writer.truncate(size)
+        self.open_writers.forget()
         self._size = size
         if not self._seekable:
             self._position, self._seekable = size, True
@@ -429,6 +435,7 @@ class Transactional(Raw):
         self.spoils |= self._shared
         with self._editing():
             self._files.truncate_open(self._path, self._inode, size)
+        self.open_writers.forget()
         return size
 
     def _check_place(self) -> None:
@@ -532,6 +539,8 @@ class _Reader(io.BufferedReader):
 
 
 class _Random(_AllOrNothing, io.BufferedRandom):
+    write, _plain_write = _writers.write, io.BufferedRandom.write
+
     def flush(self) -> None:
         raw_of(self).check_close_has_not_failed()
         super().flush()
@@ -569,11 +578,12 @@ class _Writer(_Layer):
 
     raw: Blind
     under_our_text = False
+    write, _plain_write = _writers.write, io.BufferedIOBase.write
 
     def __init__(self, raw: Raw, buffer_bytes: int) -> None:
         super().__init__(io.BufferedWriter(raw, buffer_bytes), raw)
         # Straight into C, since a text layer loses what it holds if a `write` in Python is interrupted.
-        vars(self).update(write=self._inner.write, truncate=self._inner.truncate)
+        vars(self).update(_plain_write=self._inner.write, truncate=self._inner.truncate)
 
     def flush(self) -> None:
         self.raw.check_close_has_not_failed()

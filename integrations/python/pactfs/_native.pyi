@@ -1,13 +1,15 @@
 """The Rust half (src/). Every call blocks without the GIL, and a `str` that stands for a record is JSON."""
 
 import builtins
-from typing import Literal, final
+from collections.abc import Callable
+from typing import Any, Literal, final
 
 __all__ = [
     "Client",
     "Files",
     "Jobs",
     "Transaction",
+    "WatchedWrite",
     "Writer",
     "exit_report",
     "note_ended",
@@ -21,6 +23,11 @@ def note_ended(key: int, is_lost: bool) -> str | None: ...
 def exit_report() -> str: ...
 def remove_at_exit(folder: str) -> None: ...
 def take_losses() -> list[str]: ...
+
+@final
+class WatchedWrite:
+    def __new__(cls, modules: frozenset[str], note: Callable[[Any], None]) -> WatchedWrite: ...
+    def __get__(self, file: object, kind: type | None = None, /) -> Any: ...
 
 @final
 class Client:

@@ -1,9 +1,7 @@
 """A commit closes no file, so it takes none that a library still has open, whichever library that is."""
 
-import bz2
 import gzip
 import io
-import lzma
 import os
 import sys
 
@@ -153,12 +151,11 @@ def test_h5py_writes_and_patches_a_file_in_a_transaction(client, home):
         assert store["double"][-1] == 999_998
 
 
-@pytest.mark.parametrize("wrap", [Blocks, *(lambda file, it=it: it.open(file, "wb") for it in (gzip, bz2, lzma))])
-def test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it(client, home, wrap):
-    """As on a local disk."""
+def test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it(client, home):
+    """As on a local disk, for a kind of writer that we do not know."""
     with client.open(f"{home}/f", "wb") as file:
         file.write(b"header")
-        writer = filled(wrap(file), b"held back")
+        writer = filled(Blocks(file), b"held back")
         size = file.tell()
     with pytest.raises(ValueError, match="closed"):
         writer.close()

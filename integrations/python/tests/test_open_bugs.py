@@ -14,6 +14,7 @@ import fsspec
 import pandas
 import pyarrow.dataset
 import pyarrow.fs
+import pyarrow.ipc
 import pytest
 from conftest import PATIENCE_S
 from fsspec.implementations.dirfs import DirFileSystem
@@ -86,13 +87,12 @@ def test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version(c
 
 
 @open_bug("close-beneath-an-open-writer-saves-half")
-def test_a_close_beneath_an_open_compressor_publishes_nothing(client, home):
+def test_a_close_beneath_an_open_writer_of_arrows_publishes_nothing(client, home):
     client.put(f"{home}/f", b"old")
+    table = pyarrow.table({"depth": [30]})
     with contextlib.suppress(errors.Invalid), client.open(f"{home}/f", "wb") as file:
-        writer = gzip.GzipFile(fileobj=file, mode="wb")
-        writer.write(b"reads")
-    with contextlib.suppress(ValueError, errors.Invalid):
-        writer.close()
+        writer = pyarrow.ipc.new_file(file, table.schema)
+        writer.write(table)
     assert client.read(f"{home}/f") == b"old"
 
 
