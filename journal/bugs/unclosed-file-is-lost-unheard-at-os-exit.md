@@ -2,15 +2,25 @@
 
 **Showed.** A program closes its own `gzip` writer but not the pactfs file beneath, and leaves by `os._exit`, as workers of `multiprocessing` do. Nothing is saved, and it exits 0.
 
-**Cause.** No code of ours runs at `os._exit`, and a finalizer cannot raise.
+**Cause.** No handler runs at `os._exit`, and a finalizer cannot raise.
 
 **Fix.** For `multiprocessing`, its `Finalize` now makes such a child exit 1. That alone does nothing for a pool, which ignores its workers' status, or kills them. So a child also logs each loss in an unlisted file of its parent's, whose next change or exit fails.
 
-**Still open** for a program's own `os._exit`, and for a pool whose parent has not imported pactfs. Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned. Ending the worker at once makes `Pool.map` hang. Under `pactfs run` the command fails.
+An independent test showed that wrapping `os._exit` would do for the rest, but that patches CPython. From Python 3.12, `sys.monitoring` sees the call and its status, and replaces nothing.
+A process turns that on at its first loss, so no sound program runs under it. Its `os._exit(0)` then names the file and exits 1.
 
-**Left to try.** An independent test refuted the claim that no fix is possible. With `os._exit` wrapped to run the existing check, the status is 1. That patches CPython for the whole process, which we have chosen not to do. For a pool whose parent lacks pactfs, the worker's finalizer can set a profile hook that raises, and the parent's `get` then fails. That was shown only with a stand-in class of file, and is fragile.
+**Still open**, though under `pactfs run` the command fails:
 
-**Cost.** One descriptor for each process, and one `fstat` for each change.
+| case | why |
+|---|---|
+| Python 3.10 and 3.11 | They have only `sys.setprofile`. That covers one thread, displaces a profiler, and hides the status, so a program's own 3 would become 1. |
+| a file that is still open at `os._exit`, or a child's loss | Nothing has been lost in this process before the call, so every program that writes a file would have to be instrumented. |
+| `os._exit` called from C, as by `atexit`, or from a place that has called something else since the loss | No event is given. |
+| a pool whose parent has not imported pactfs | A hook in the worker could raise, but at a place that we do not choose, and a worker that dies makes `Pool.map` hang. Not built. |
+
+Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned.
+
+**Cost.** One descriptor for each process, and one `fstat` for each change. After a loss, each place in the code that makes a call is reported once: two million calls took 0.15 to 0.22 s of CPU before, and 0.13 to 0.28 s after.
 
 **Test.** `test_children.py`. `test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open` is expected to fail.
 

@@ -16,6 +16,9 @@ import threading
 from . import _native, _unlisted, errors
 
 _LOG_NAME = "pactfs-losses"
+_MONITOR_NAME = "pactfs"
+# The ids that `sys.monitoring` has not set aside for debuggers, profilers and the like.
+_SPARE_MONITORS = (4, 3)
 
 
 class _ChildrensLog:
@@ -71,6 +74,7 @@ def note_unended(transaction: object) -> None:
 def note_ended(key: int, is_lost: bool) -> None:
     if message := _native.note_ended(key, is_lost):
         _tell_parent(message)
+        _watch_for_quick_exit()
 
 
 def report() -> None:
@@ -101,12 +105,38 @@ def _fail_if_unsaved() -> None:
     if _native.exit_report():
         # Older Pythons wait for the threads only afterwards, and those may yet close their files.
         threading._shutdown()  # type: ignore[attr-defined]
+    _exit_if_unsaved()
+
+
+def _exit_if_unsaved() -> None:
     if text := _native.exit_report():
         try:
             sys.stdout.flush()
             print(text, end="", file=sys.stderr, flush=True)
         finally:
             os._exit(1)
+
+
+def _watch_for_quick_exit() -> None:
+    """`os._exit` runs no handler, but from Python 3.12 a monitor sees it called. Only a process with a loss gets one."""
+    monitoring, quick_exit = getattr(sys, "monitoring", None), os._exit
+    if not monitoring or sys.is_finalizing() or _MONITOR_NAME in map(monitoring.get_tool, _SPARE_MONITORS):
+        return
+
+    def on_call(_code: object, _offset: int, function: object, status: object) -> object:
+        if function is not quick_exit:
+            # That place in the code then runs at full speed again.
+            return monitoring.DISABLE
+        if isinstance(status, int) and status == 0:
+            _exit_if_unsaved()
+        return None
+
+    for tool in _SPARE_MONITORS:
+        with contextlib.suppress(ValueError):
+            monitoring.use_tool_id(tool, _MONITOR_NAME)
+            monitoring.register_callback(tool, monitoring.events.CALL, on_call)
+            monitoring.set_events(tool, monitoring.events.CALL)
+            return
 
 
 def _start_own_log() -> None:

@@ -67,3 +67,17 @@ def test_but_not_of_one_that_the_child_has_heard_of(client, home, tmp_path):
     pool = "with context.Pool(1) as pool: pool.apply(recover)"
     assert run(tmp_path, home, "spawn", "import pactfs", pool).returncode == 0
     assert client.listdir(home) == ["f"]
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), reason="unclosed-file-is-lost-unheard-at-os-exit", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("ending", ["os._exit(0)", "threading.Timer(0, os._exit, [0]).start(); threading.Event().wait()"])
+def test_a_programs_own_quick_exit_fails_after_a_loss(home, tmp_path, ending):
+    ended = run(tmp_path, home, "fork", "import os", "drop()", ending)
+    assert ended.returncode == 1 and "f was left unfinished" in ended.stderr
+
+
+@pytest.mark.parametrize("work, status", [("save", 0), ("recover", 0), ("drop", 3)])
+def test_it_keeps_its_status_otherwise(home, tmp_path, work, status):
+    assert run(tmp_path, home, "fork", "import os", f"{work}()", f"os._exit({status})").returncode == status

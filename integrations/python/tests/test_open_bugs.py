@@ -67,8 +67,9 @@ def test_a_url_that_a_failed_block_left_in_an_older_pool_of_multiprocessings_is_
 
 @open_bug("unclosed-file-is-lost-unheard-at-os-exit")
 def test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open(client, home):
-    script = f"""import fsspec, gzip, os
-with gzip.open(fsspec.filesystem("pactfs").open("{home}/f", "wb"), "wb") as file: file.write(b"reads")
+    script = f"""import fsspec, os
+file = fsspec.filesystem("pactfs").open("{home}/f", "wb")
+file.write(b"reads")
 os._exit(0)"""
     ended = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_S, check=False)
     assert ended.returncode != 0 or client.exists(f"{home}/f")
