@@ -683,7 +683,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [renaming-over-snapshots-replaces-them](renaming-over-snapshots-replaces-them.md) | A rename could replace `.snapshots` |
 | [renewals-fill-namenode-disks](renewals-fill-namenode-disks.md) | One user's renewals could fill the namenodes' disks, so that not even a removal committed |
 | [renewals-stall-every-commit](renewals-stall-every-commit.md) | One user's renewals could stall everybody's commits |
-| [reopening-program-starves-a-writer](reopening-program-starves-a-writer.md) | A program that keeps opening a file can keep another mount from writing it (open) |
+| [reopening-program-starves-a-writer](reopening-program-starves-a-writer.md) | A program that kept opening a file kept another mount from writing it |
 | [repair-collapses-on-slow-link](repair-collapses-on-slow-link.md) | Repair over a slow link made hardly a copy |
 | [repair-fails-on-a-very-slow-link](repair-fails-on-a-very-slow-link.md) | A block of several parts was never repaired over a link of less than about 90 KB/s |
 | [repair-insists-on-unreachable-rack](repair-insists-on-unreachable-rack.md) | Repair kept choosing a rack that could not reach the source |

@@ -6,7 +6,7 @@
 
 **Fix.** The answer counts only if every descriptor that could be mapped is older than the search. Otherwise the search is made again (`may_give_up` in `leases.rs`).
 
-**Cost.** A writer on another mount waits for one more search after each such open, and [can be starved](reopening-program-starves-a-writer.md).
+**Cost.** A writer on another mount waits for one more search after each such open, and [could at first be starved](reopening-program-starves-a-writer.md).
 
 **Test.** `mount::losses::a_mapping_keeps_the_lease_if_its_file_is_opened_during_a_search_for_mappings`, which slows the search with many other mappings.
 

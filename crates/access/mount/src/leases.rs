@@ -32,6 +32,8 @@ use crate::tree::{Tree, describe};
 
 /// How long after an open a node keeps a lease that another wants. Many programs open for writing what they only read or lock.
 const OPENER_IDLE_TIME: Duration = Duration::from_millis(200);
+/// How long one open after another may keep it so.
+const OPENERS_TIME_MAX: Duration = Duration::from_secs(1);
 /// An open that waits for a lease asks this often whether the file has been locked.
 const OPENER_LOOK_GAP: Duration = Duration::from_secs(1);
 /// How long a lease is kept for the second try of an open that was stale.
@@ -51,6 +53,16 @@ enum Occasion {
 
 /// Taking.
 impl Tree {
+    /// Call this before an open for writing in place. Each puts off the return of a lease that another wants, so in the end they
+    /// wait until it has gone, or has been found to be in use.
+    pub async fn await_recall(&self, node: &Node) {
+        let is_overdue = |it: &Tenure| it.is_recalled && it.justified_at.elapsed() > OPENERS_TIME_MAX;
+        let began = Instant::now();
+        while node.shared.tenure.lock().as_ref().is_some_and(is_overdue) && began.elapsed() < self.timeout / 2 {
+            sleep(RETURNING_GAP).await;
+        }
+    }
+
     pub async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, is_retry: bool) -> Result<()> {
         let Some(guard) = file.guard().filter(|_| self.is_transaction || !file.appends) else { return Ok(()) };
         match self.secure_for(file, guard, if is_retry { Occasion::SecondOpen } else { Occasion::Open }).await {
@@ -222,8 +234,15 @@ impl Tree {
 
     fn begin_tenure(&self, file: &OpenFile, hold: Hold) {
         let (node, tenant, taken) = (&file.node, file.grip.tenant.clone(), Instant::now());
-        let tenure =
-            Tenure { tenant, hold, taken, kept_until: taken, is_recalled: false, emptying: Emptying::NotBegun };
+        let tenure = Tenure {
+            tenant,
+            hold,
+            taken,
+            kept_until: taken,
+            is_recalled: false,
+            justified_at: taken,
+            emptying: Emptying::NotBegun,
+        };
         if node.shared.tenure.lock().replace(tenure).is_none() {
             self.nodes.lock().keep(node.number);
             self.leased.lock().insert(node.inode, node.clone());
@@ -296,9 +315,14 @@ impl Tree {
     fn may_give_up(self: &Arc<Self>, node: &Arc<Node>) -> bool {
         let (now, is_needed, versions) = (Instant::now(), self.is_needed(node, None), self.versions_of(node));
         let is_idle = versions.iter().all(|version| version.state.lock().busy_until <= now);
+        let is_written =
+            versions.iter().any(|version| version.state.lock().busy_until > Instant::now() + OPENER_IDLE_TIME);
         let last_opened_at = versions.iter().filter_map(|version| version.state.lock().last_storer_opened_at()).max();
         let mut tenure = node.shared.tenure.lock();
         let Some(tenure) = tenure.as_mut() else { return false };
+        if is_written || !is_needed || !tenure.is_recalled {
+            tenure.justified_at = now;
+        }
         if !is_needed {
             return tenure.kept_until <= now;
         }
@@ -323,8 +347,11 @@ impl Tree {
                         true
                     };
                     let is_free = join_all(in_place.map(vacate)).await.into_iter().all(|is_free| is_free);
-                    let emptying = if is_free { Emptying::Done { begun_at } } else { Emptying::NotBegun };
-                    node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.emptying = emptying);
+                    match &mut *node.shared.tenure.lock() {
+                        Some(tenure) if is_free => tenure.emptying = Emptying::Done { begun_at },
+                        Some(tenure) => (tenure.emptying, tenure.justified_at) = (Emptying::NotBegun, Instant::now()),
+                        None => {}
+                    }
                     tree.lease_news.notify_one();
                 });
             }

@@ -37,6 +37,9 @@ impl Tree {
         opening: Opening,
         retry: Option<Option<Reservation>>,
     ) -> Result<Arc<OpenFile>> {
+        if retry.is_none() && opening.access.write && !opening.appends {
+            self.await_recall(node).await;
+        }
         if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
             return Err(FuseError::STALE);
         }

@@ -15,6 +15,8 @@ pub struct Tenure {
     /// Until when it is kept though nothing needs it.
     pub kept_until: Instant,
     pub is_recalled: bool,
+    /// When it was last found to be unwanted, or to be kept for more than an open.
+    pub justified_at: Instant,
     pub emptying: Emptying,
 }
 

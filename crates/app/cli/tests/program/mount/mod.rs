@@ -20,6 +20,7 @@ mod moved_folders;
 mod open_files;
 mod posix;
 mod races;
+mod recalls;
 mod shared_transaction;
 mod slow_moves;
 mod slurm;

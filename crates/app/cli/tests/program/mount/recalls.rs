@@ -1,0 +1,44 @@
+//! A lease that another mount wants is given up if it is idle, and only then.
+
+use super::said_on_two_mounts;
+
+/// The second has so many mappings that a search of them outlasts the gap between its opens.
+#[test]
+fn a_program_that_keeps_opening_a_file_lets_another_mount_write_it() {
+    let program = r#"
+        reopener = """if True:
+            import mmap, os, select, sys
+            many = [mmap.mmap(-1, 1) for _ in range(int(sys.argv[1]))]
+            for _ in range(6):
+                os.fork() or os._exit(len(os.read(0, 1)))
+            held = open("there/f", "r+b", 0)
+            print(flush=True)
+            while not select.select([0], [], [], float(sys.argv[2]))[0]:
+                held = open("there/f", "r+b", 0)"""
+        for mappings, gap in ("0", "0.01"), ("10000", "0.2"):
+            holder = subprocess.Popen([sys.executable, "-c", reopener, mappings, gap], stdin=-1, stdout=-1)
+            holder.stdout.readline()
+            with open("here/f", "r+b", 0) as file:
+                file.write(mappings.encode())
+            holder.communicate()
+            print(holder.returncode, open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0 0\n0 10000\n");
+}
+
+#[test]
+fn a_holder_that_writes_or_maps_its_file_can_open_it_again_while_another_waits() {
+    let program = r#"
+        for maps in False, True:
+            with open("there/f", "r+b", 0) as file:
+                pages = maps and mmap.mmap(file.fileno(), 1)
+                maps or file.write(b"1")
+                waiter = subprocess.Popen("printf 2 1<> here/f", shell=True, stderr=subprocess.DEVNULL)
+                while waiter.poll() is None:
+                    with open("there/f", "r+b", 0) as again:
+                        maps or again.write(b"1")
+                maps and (pages.write(b"3"), pages.flush(), pages.close())
+            print(waiter.returncode != 0, open("here/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
+    assert_eq!(said, "True 1\nTrue 3\n");
+}
