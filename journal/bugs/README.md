@@ -484,7 +484,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mapper-takes-key-for-pattern](mapper-takes-key-for-pattern.md) | fsspec's mapper took a missing key for a pattern |
 | [mapping-after-a-read-loses-its-stores](mapping-after-a-read-loses-its-stores.md) | A late mapping of pages that were read loses its stores in silence (open) |
 | [mapping-does-not-follow-moved-folder](mapping-does-not-follow-moved-folder.md) | A mapping got no lease just after its folder had moved |
-| [mapping-made-during-a-search-loses-its-lease](mapping-made-during-a-search-loses-its-lease.md) | A mapping that is made during a slow search loses its lease (open) |
+| [mapping-made-during-a-search-loses-its-lease](mapping-made-during-a-search-loses-its-lease.md) | A mapping that was made during a slow search lost its lease |
 | [mapping-made-writable-later-loses-its-stores](mapping-made-writable-later-loses-its-stores.md) | A mapping that `mprotect` made writable lost its stores |
 | [mapping-stays-stale](mapping-stays-stale.md) | Mappings and `sendfile` went on giving old bytes |
 | [mapping-undoes-confirmed-write](mapping-undoes-confirmed-write.md) | A store through a mapping undid confirmed bytes elsewhere in its page |

@@ -317,7 +317,7 @@ impl Tree {
         let is_idle = versions.iter().all(|version| version.state.lock().busy_until <= now);
         let is_written =
             versions.iter().any(|version| version.state.lock().busy_until > Instant::now() + OPENER_IDLE_TIME);
-        let last_opened_at = versions.iter().filter_map(|version| version.state.lock().last_storer_opened_at()).max();
+        let last_sign = versions.iter().filter_map(|version| version.state.lock().last_sign_of_mapping()).max();
         let mut tenure = node.shared.tenure.lock();
         let Some(tenure) = tenure.as_mut() else { return false };
         if is_written || !is_needed || !tenure.is_recalled {
@@ -357,7 +357,7 @@ impl Tree {
             }
             (true, Emptying::Done { begun_at }) => {
                 tenure.emptying = Emptying::NotBegun;
-                return last_opened_at < Some(begun_at);
+                return last_sign < Some(begun_at);
             }
         }
         false

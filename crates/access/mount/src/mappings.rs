@@ -5,6 +5,9 @@
 //!
 //! A descriptor may also be mapped after it has given way. Its pages were dropped then, so its first touch asks us for one. That
 //! waits for the lease, and fails if the file has changed, which its program gets as `SIGBUS`.
+//!
+//! A search of `/proc` can miss a mapping that is made while it runs. So the search that counts begins after the pages have been
+//! dropped. A mapping is then either older, and found, or tells of itself by its first touch.
 
 use std::sync::Arc;
 
@@ -25,13 +28,15 @@ fn may_store_unlocked(file: &Opener) -> bool {
 }
 
 impl State {
-    /// The tick of the last open whose mapping would keep the lease. A handle is the tick of its open.
-    pub fn last_storer_opened_at(&self) -> Option<u64> {
-        self.files.iter().filter(|it| self.is_secured && may_store_unlocked(it)).map(|it| it.handle.0).max()
+    /// The tick of the last open or page fault whose mapping would keep the lease. A handle is the tick of its open.
+    pub fn last_sign_of_mapping(&self) -> Option<u64> {
+        let storers = self.files.iter().filter(|it| self.is_secured && may_store_unlocked(it));
+        storers.map(|it| it.handle.0.max(self.mapped_at)).max()
     }
 
     fn may_be_mapped_late(&self) -> bool {
-        self.has_given_way && !self.is_secured && !self.is_private && self.files.iter().any(may_store_unlocked)
+        let is_unleased = !self.is_secured || self.is_giving_way;
+        self.has_given_way && is_unleased && !self.is_private && self.files.iter().any(may_store_unlocked)
     }
 }
 
@@ -45,13 +50,23 @@ impl Tree {
         };
         storers.retain(|it| may_store_unlocked(it) || (it.may_store() && is_locked));
         let Some(grip) = storers.first().map(|it| &it.grip) else { return true };
-        if self.is_mapped(node, &storers).await && !is_locked_elsewhere(grip).await {
+        let is_mapped = self.is_mapped(node, &storers).await;
+        if is_mapped && !is_locked_elsewhere(grip).await {
             return false;
         } else if !storers.iter().any(may_store_unlocked) {
             return true;
         }
-        node.state.lock().has_given_way = true;
-        self.door.visit(node, Errand::Purge).await.is_ok()
+        let purge = async || {
+            node.state.lock().has_given_way = true;
+            self.door.visit(node, Errand::Purge).await.is_ok()
+        };
+        if is_mapped {
+            return purge().await;
+        }
+        node.state.lock().is_giving_way = true;
+        let is_free = purge().await && !self.is_mapped(node, &storers).await && purge().await;
+        node.state.lock().is_giving_way = false;
+        is_free
     }
 
     /// A page that was read without the lease could be mapped and stored to with no request. So such pages are dropped when a
@@ -82,6 +97,7 @@ impl Tree {
     /// Call this before a read, which may be for a page that is about to be stored to.
     pub async fn secure_if_mapped(self: &Arc<Self>, file: &OpenFile, thread: u32) -> Result<()> {
         if self.is_mapped_late(file, thread).await {
+            file.node.state.lock().mapped_at = self.tick();
             self.secure(file).await?;
             file.node.state.lock().has_given_way = false;
         }

@@ -102,6 +102,10 @@ pub struct State {
     pub is_secured: bool,
     /// Whether it has let the lease go while it could be mapped for writing without a lock.
     pub has_given_way: bool,
+    /// Whether it has done so but for a last search for mappings.
+    pub is_giving_way: bool,
+    /// The tick at which a mapping was last found by its page fault.
+    pub mapped_at: u64,
     /// How often it has moved on to a version that its own commits did not make.
     pub moves: u64,
     /// Whether it has been read or written since `mappings` last had its pages dropped.
@@ -173,6 +177,8 @@ impl State {
             is_log: false,
             is_secured: false,
             has_given_way: false,
+            is_giving_way: false,
+            mapped_at: 0,
             moves: 0,
             has_new_pages: false,
             shifting_to: None,

@@ -31,7 +31,7 @@ pub enum Hold {
 pub enum Emptying {
     NotBegun,
     UnderWay,
-    /// It says nothing of the files that were opened after this tick.
+    /// It says nothing of the files that were opened or mapped after this tick.
     Done {
         begun_at: u64,
     },

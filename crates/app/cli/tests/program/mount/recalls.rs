@@ -42,3 +42,38 @@ fn a_holder_that_writes_or_maps_its_file_can_open_it_again_while_another_waits()
     let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
     assert_eq!(said, "True 1\nTrue 3\n");
 }
+
+/// A mapping whose first touch comes after the other's open is a late one, and may get `SIGBUS`.
+#[test]
+fn a_mapping_that_is_made_and_touched_during_a_search_for_mappings_keeps_the_lease() {
+    let program = r#"
+        mapper = """if True:
+            import mmap, os, resource, sys
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            many = [mmap.mmap(-1, 1) for _ in range(30000)]
+            ended, living = os.pipe()
+            for _ in range(6):
+                os.fork() or os.close(living) or os._exit(len(os.read(ended, 1)))
+            file = os.open(sys.argv[1], os.O_RDWR)
+            print(flush=True), input(), os.read(file, 1)
+            pages = mmap.mmap(file, 1)
+            pages[0], print(flush=True), input()
+            pages[:] = b"1"
+            pages.flush(), os._exit(0)"""
+        for turn in range(4):
+            sh(f"printf 0 | pactfs put - /f{turn}")
+            holder = subprocess.Popen([sys.executable, "-c", mapper, f"there/f{turn}"], stdin=-1, stdout=-1, bufsize=0)
+            holder.stdout.readline()
+            threading.Timer(0.3 + turn * 0.15, holder.stdin.write, [b"\n"]).start()
+            file = attempt(os.open, f"here/f{turn}", os.O_WRONLY)
+            outcome = file if file == "EBUSY" else (attempt(os.write, file, b"2"), os.close(file))[0]
+            has_touched = holder.stdout.readline()
+            holder.communicate(b"\n")
+            if outcome == "EBUSY":
+                assert (holder.returncode, open(f"there/f{turn}").read()) == (0, "1")
+            else:
+                assert not has_touched, "it had the page, and lost the lease"
+        print("kept")"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
+    assert_eq!(said, "kept\n");
+}
