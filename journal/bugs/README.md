@@ -571,7 +571,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hides another's of what it read in a snapshot (open) |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
-| [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` fails while its own mount moves a folder above the link (open) |
+| [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` failed while its own mount moved a folder above the link |
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
 | [own-write-leaves-version-unchanged](own-write-leaves-version-unchanged.md) | A transaction's own write left the file's version unchanged |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |

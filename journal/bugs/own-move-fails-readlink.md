@@ -1,11 +1,13 @@
-# With `--max-age`, `readlink` fails while its own mount moves a folder above the link (open)
+# With `--max-age`, `readlink` failed while its own mount moved a folder above the link
 
 **Showed.** Three programs renamed the folders above a symbolic link without pause. Of about 1,000 calls to `readlink`, or opens through the link, 1 to 3 got `ESTALE`. 0.6.0 has it too.
 
-**Cause.** By reading, `check_trusted_name` works out a path and sends it without holding [its folders' locks](waiting-move-stalls-its-mount.md). `link` calls it too, but was not seen to fail.
+**Cause.** `check_trusted_name` worked out a path and sent it without holding [its folders' locks](waiting-move-stalls-its-mount.md). `link` calls it too.
 
-**Fix.** None has been tried. It could take `lock_paths` first, as the rest of `link` does.
+**Fix.** It takes them. So does the question whether a link in a shared folder was planted, which had the same gap.
 
-**Test.** `bugs/open/own-move-fails-readlink`.
+**Cost.** Those calls wait for a move of a folder above the link, as others do.
+
+**Test.** `mount::max_age::a_link_can_be_read_while_its_own_mount_moves_the_folders_above_it`.
 
 **Found by.** An independent test of the fixes to the mount.

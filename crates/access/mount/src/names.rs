@@ -299,7 +299,11 @@ impl Tree {
 
     /// With a maximum age a lookup may have asked nobody, and the cluster will not hear of the name that it went by.
     async fn check_trusted_name(&self, tenant: &Tenant, node: &Node) -> Result<()> {
-        let Some(Ok(path)) = (!self.max_age.is_zero()).then(|| node.path()) else { return Ok(()) };
+        if self.max_age.is_zero() {
+            return Ok(());
+        }
+        let _paths = lock_paths(&[node], &[]).await;
+        let Ok(path) = node.path() else { return Ok(()) };
         tenant.files.run(vec![Op::Expect { path, inode: node.inode }]).await.map(drop).map_err(FuseError::of_known_file)
     }
 
@@ -311,8 +315,11 @@ impl Tree {
         // Only there is it worth a request, which in a transaction also reads the target.
         let mode = link.folder.state.lock().stat.mode;
         let is_shared = mode & STICKY_AND_OPEN == STICKY_AND_OPEN || link.folder.number == INodeNo::ROOT;
-        if is_shared && shows_planting(tenant.files.run_steps(planting_probes(&link.path()?)).await?) {
-            return Err(FuseError(Errno::EACCES));
+        if is_shared {
+            let _paths = lock_paths(&[&link.folder], &[]).await;
+            if shows_planting(tenant.files.run_steps(planting_probes(&link.path()?)).await?) {
+                return Err(FuseError(Errno::EACCES));
+            }
         }
         Ok(target)
     }

@@ -80,3 +80,22 @@ fn an_open_gets_the_newest_file_of_its_name_whatever_else_is_open() {
         print(os.stat("here/log").st_size, open("here/log").read(), open(f"/dev/fd/{kept[0].fileno()}").read())"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "22 2 22\n3 223 1\n");
 }
+
+#[test]
+fn a_link_can_be_read_while_its_own_mount_moves_the_folders_above_it() {
+    let program = r#"
+        import concurrent.futures
+        sh("mkdir -p here/a/b/c; ln -s target here/a/b/c/link")
+        *homes, folder = [os.open(path, os.O_RDONLY) for path in ("here", "here/a", "here/a/b", "here/a/b/c")]
+        def move(home, name):
+            for old, new in [(name, "moved"), ("moved", name)] * 100:
+                os.rename(old, new, src_dir_fd=home, dst_dir_fd=home)
+        # By a descriptor, since the kernel would try a path again.
+        link = os.open("link", os.O_PATH | os.O_NOFOLLOW, dir_fd=folder)
+        moves, seen = list(map(concurrent.futures.ThreadPoolExecutor(3).submit, [move] * 3, homes, "abc")), set()
+        while not seen or not all(it.done() for it in moves):
+            seen.add(attempt(lambda: os.readlink("", dir_fd=link)))
+        print(*[it.result() for it in moves], *seen)"#;
+    let Some(said) = super::said_on_two_mounts(&["--max-age", "1s"], program) else { return };
+    assert_eq!(said, "None None None target\n");
+}
