@@ -24,10 +24,33 @@ Only the last two were built.
 
 No rule was found that ends these losses together, and the mount refuses such stores as before. No guess was deleted.
 
-## What cannot be fixed, and what is left to try
+## What cannot be fixed
 
 Take two programs that open a file, let another client overwrite a byte, read it, map it, close it and exit. One also stores to that byte.
 The other's write must succeed (M16), and so must the read (M8), which leaves its page in the cache. The mount first tells the two apart by the write-back at exit, when the exit status is fixed. To save the store breaks M15, and nobody can be told of its refusal.
 
 That proves it only for a program that exits with its mapping. An independent test showed that `munmap` waits for the mount's answer to its write-back, and that a `SIGBUS` sent meanwhile ends the program.
-So the mount could check the version before it answers, and signal a process that is in `munmap`. It would have to find that process in `/proc`, since the request does not name it. Refused pages could also be kept in a copy beside the file. Neither was built.
+So the mount could signal it, as was tried next.
+
+## A signal at `munmap`
+
+Before it answered a write-back to a node without the lease, a trial build asked for the file's version. If that had changed, it sent `SIGBUS` to each opener or heir that `/proc/PID/task/*/syscall` showed to be in `munmap`.
+The request names no process, and `munmap` has taken the mapping out of `/proc` by then, so the mount cannot know whose stores those are. A narrower form signalled only if no process had a descriptor or another mapping of the file left, by which it could hear of the loss.
+
+Each program opened a file, let another mount write it, and stored to a mapping. Each ran three times in each form, always with the same outcome.
+
+| the program | today | signal | narrower signal |
+|---|---|---|---|
+| closes, stores and unmaps, after a `read` or an `mprotect` | **silent loss** | `SIGBUS` | `SIGBUS` |
+| unmaps, and then ignores its `close` | **silent loss** | `SIGBUS` | **silent loss** |
+| uses Python's `mmap`, beside another's lock | **silent loss** | **silent loss** | **silent loss** |
+| exits with its mapping | **silent loss** | **silent loss** | **silent loss** |
+| unmaps, checks `close`, and writes again | right | **killed** | right |
+| only looks and unmaps, while its parent stores and checks | right | **killed** | right |
+| closes, stores, unmaps, reads the file back, and writes again | right | **killed** | **killed** |
+
+Python's `mmap` closes its own descriptor first. That writes the pages back, so its `munmap` sends nothing, and NumPy's `memmap` is built on it.
+
+Neither form was kept. Each kills a program that ends rightly today, and the narrower one cannot be narrowed further: up to the signal, the first row and the last make the same calls. Neither closes any of the three bugs, since each has a form that exits with its mapping.
+
+Refused pages could also be kept in a copy beside the file. That tells the program nothing, and was not built.

@@ -8,7 +8,7 @@
 
 **Tried and undone.** The first touch of a read-only mapping needed the lease too. That [killed programs that only look](look-at-a-mapping-gets-sigbus.md), which are far commoner than `mprotect`.
 
-**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms.
+**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms. And [a signal at `munmap`](../merged-stores.md#a-signal-at-munmap), which killed sound programs, and missed Python's and those that exit with their mapping.
 
 **Test.** `bugs/open/late-mapping-made-writable-loses-its-stores`.
 

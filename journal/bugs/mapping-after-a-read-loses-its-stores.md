@@ -13,10 +13,9 @@
 | option | why not |
 |---|---|
 | Drop the page as the read is answered | The drop races with the program, which is awake first. |
-| Send `SIGBUS` when the page is written back | It is too late for a program that exits with its mapping, and kills one that checks `msync`. |
 | Direct I/O for every descriptor that can be mapped for writing | The kernel then drops all pages at each `mmap`, which would close this. It needs Linux 6.6, and every such read would pin its buffer, which brings back [a wider loss](read-into-a-mapping-is-lost.md). |
 
-**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms.
+**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms. And [a signal at `munmap`](../merged-stores.md#a-signal-at-munmap), which killed sound programs, and missed Python's and those that exit with their mapping.
 
 **Test.** `mount::late_mappings::one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read`, and `bugs/open/mapping-after-a-read-loses-its-stores` for the rest.
 

@@ -7,7 +7,7 @@
 **Tried and undone.** In 568c6bf7 the touch failed only at a page whose bytes had changed. The mapping kept the lease, and its stores were [merged](../merged-stores.md). The look then succeeded.
 But an independent test lost stores in silence in four ways, each of which had got `SIGBUS` before: beside another's lock, under `flock(1)`, beside another's `fsync`, and beside a writer of the same mount, whom no lease holds back.
 
-**Why it is open.** Once the look has succeeded, a store to that page sends no request until it is written back, and [is then lost in silence](mapping-after-a-read-loses-its-stores.md). That is worse than a crash. A program that unmaps before it exits [could be signalled then instead](../merged-stores.md#what-cannot-be-fixed-and-what-is-left-to-try), which was not built.
+**Why it is open.** Once the look has succeeded, a store to that page sends no request until it is written back, and [is then lost in silence](mapping-after-a-read-loses-its-stores.md). That is worse than a crash. [A signal at `munmap`](../merged-stores.md#a-signal-at-munmap) was tried, and misses too many programs to take its place.
 
 **Test.** `bugs/open/read-then-map-gets-sigbus`.
 

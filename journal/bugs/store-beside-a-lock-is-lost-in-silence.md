@@ -8,7 +8,7 @@
 
 **Tried and undone.** An `open` that met a lock counted as giving way, so its mapping's first touch waited for the lease. It then took the newest version if it was the only opener, had read nothing and found the same size. That [killed or held up programs that lock rightly](look-at-a-mapping-gets-sigbus.md).
 
-**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms.
+**Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms. And [a signal at `munmap`](../merged-stores.md#a-signal-at-munmap), which killed sound programs, and missed Python's and those that exit with their mapping.
 
 **Test.** `bugs/open/store-beside-a-lock-is-lost-in-silence`.
 
