@@ -233,6 +233,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
+| [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |

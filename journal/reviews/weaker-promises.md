@@ -5,7 +5,7 @@ Of the latter, only the list of promises was compared, row by row. A promise cou
 
 ## Weaker
 
-Each has its old words back, and its breach is an open bug with a test. None was fixed.
+Each has its old words back, or says that it is a known issue. Each breach is an open bug with a test.
 
 | promise | what had been added | the bug |
 |---|---|---|
@@ -14,6 +14,7 @@ Each has its old words back, and its breach is an open bug with a test. None was
 | a datanode's file can only read blocks | "Only then can one datanode's key revoke others" | [one-datanode-revokes-a-user-in-a-restore](../bugs/one-datanode-revokes-a-user-in-a-restore.md) |
 | I1 and I3: a rule's removals commit with it | "A job fails if it removes a file that you may not read" | [snakemake-cannot-remove-an-unreadable-file](../bugs/snakemake-cannot-remove-an-unreadable-file.md) |
 | I3: a rule sees the filesystem as it was | "Each file shows one link", under `own_data` | [snakemake-rule-sees-one-link](../bugs/snakemake-rule-sees-one-link.md) |
+| U8: an export brings its destination up to date | "It fails if it cannot remove the file of another user's export" | [export-killed-before-a-reboot-blocks-another-users](../bugs/export-killed-before-a-reboot-blocks-another-users.md) |
 
 Two more were already listed as bugs, but the manual stated them as rules: the conflicts of 0.4.0's mounts, and the refusals of a cache over a wrapper. It now calls them known issues.
 

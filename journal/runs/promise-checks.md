@@ -10,8 +10,22 @@ Unless a note says so, no breach below was one that starvation explains.
 `progress` and `streams` held, which this seed had broken before. It **broke `alive`**: under errors on every namenode's disk, [all three aborted](../bugs/namenode-aborts-on-a-read-error.md). The other 36 verdicts held.
 
 Seed 18202, with its flags below, ran on the same program with 0.6.0's Python package, at a load of 60 to 210: 108 faults and 55,289 transactions. 35 verdicts held.
-It **broke `progress`** 10 times. One was [the interrupted retirement](../bugs/interrupted-change-of-namenodes.md), for 187 s. Three that were read were stalls of 2.5 to 3.8 s under one fault, which the load may explain.
-It **broke `apart`** 47 times, all in the Python client's appends and writes. Whether the package reads something for them, or the judge is wrong, has not been looked into.
+It **broke `progress`** 10 times. Three were [the interrupted retirement](../bugs/interrupted-change-of-namenodes.md): a stall of 187 s, the command's failure, and a call on a mount that waited meanwhile. Six were stalls of 2.5 to 6.2 s under one fault, and one was a slow worker that was not named.
+It **broke `apart`** 47 times, because [the Python package read the size of a file as it opened it](../bugs/python-open-conflicts-on-the-size.md).
+
+The same seed and flags then ran for 5 minutes on `0efe7ad2` with that fix, at a load of 140 to 240: 20 faults and 15,755 transactions. `apart` held, and of 38 blind transactions that wrote through a file object none lost a conflict.
+It **broke `progress`** 4 times: twice by the retirement, once by a stall of 3.8 s, and once by a slow worker that was not named. The other 36 verdicts held. No judge or limit was changed.
+
+- **The short stalls seem to be the recorder's.** A stall is the gap between two recorded probes. In each of the six, 12 to 37 other writes were acknowledged, and for the three whose logs were read no namenode left the view. Probes now note when they were sent.
+  In the second run's stall the write took 0.24 s, and the other 3.55 s passed before the recorder sent it. That the first run's were alike is an inference.
+- **The slow worker was only about three times as slow**, by the medians of its attempts: 2.6 to 4.0 times the others'. A worker is named after five attempts in a row take over three times as long as expected.
+
+After `lanes.py` was split, `outside` ran twice on `0efe7ad2` with that fix and seed 7.
+
+| flags | length | load | result |
+|---|---|---|---|
+| `--impatient` | 134 s, 23 faults | 143–181 | **Broke J13 and J2**, by [a repeated submission](../bugs/repeated-submit-fails-the-next-job.md). Three lanes died, since that Python lacked `memfd_create`; they no longer use it |
+| none | 303 s, 95 faults, 76,203 operations | 104–187 | held. `doctor` found 24 of its 25 spoilings, and the record had nothing for the other to spoil |
 
 At a load of about 200, `others_commits_pass_a_users_queue_of_long_ones` failed once: the other user's session was refused as "overloaded". The admission of requests is as in 0.6.0.
 
