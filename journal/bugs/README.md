@@ -152,6 +152,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [compaction-leaves-old-data-on-one-machine](compaction-leaves-old-data-on-one-machine.md) | Compaction moved old data onto one machine |
 | [compressed-cache-keeps-aborted-write](compressed-cache-keeps-aborted-write.md) | A cache with `compression` keeps what was read in an aborted transaction |
 | [confirmed-signal-is-never-delivered](confirmed-signal-is-never-delivered.md) | A signal that `scancel` had confirmed was never delivered |
+| [contended-open-gives-a-stale-descriptor](contended-open-gives-a-stale-descriptor.md) | A program that opened a file and wrote at once got `ESTALE`, if other mounts did so too |
 | [converted-lock-refuses-sound-writes](converted-lock-refuses-sound-writes.md) | A converted lock refused writes that undid nothing |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |

@@ -27,6 +27,7 @@ use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::state::State;
 use crate::stats::{last_stat, stat_op};
+use crate::tenants::{Grip, Tenant};
 use crate::tenure::{Emptying, Hold, Tenure};
 use crate::tree::{Tree, describe};
 
@@ -72,6 +73,17 @@ impl Tree {
         }
     }
 
+    /// For an open for writing in place that was stale. The kernel tries only once more, so no other client may write until then.
+    pub async fn keep_lease_for_retry(&self, tenant: &Arc<Tenant>, node: &Arc<Node>) -> Result<()> {
+        let (Some(client), Ok(path)) = (&tenant.client, node.path()) else { return Ok(()) };
+        let (grip, deadline) = (Grip { tenant: tenant.clone(), path }, Instant::now() + self.timeout);
+        let leasing = timeout(self.timeout, node.shared.leasing.lock());
+        let _leasing = leasing.await.map_err(|_| FuseError(Errno::EBUSY))?;
+        self.take_lease(client, node, &grip, deadline, Occasion::Open).await?;
+        node.shared.tenure.lock().iter_mut().for_each(|it| it.retries_due.push_back(Instant::now() + RETRY_TIME));
+        Ok(())
+    }
+
     /// Call this before an edit in place.
     pub async fn secure(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.secure_for(file, Guard::InPlace, Occasion::Edit).await
@@ -88,8 +100,10 @@ impl Tree {
             Some(client) => {
                 if occasion == Occasion::Open {
                     self.make_way(file).await;
+                } else if occasion == Occasion::SecondOpen {
+                    node.shared.tenure.lock().iter_mut().for_each(|it| _ = it.retries_due.pop_front());
                 }
-                if !self.take_lease(client, file, deadline, occasion).await? {
+                if !self.take_lease(client, node, grip, deadline, occasion).await? {
                     return Ok(());
                 }
             }
@@ -167,8 +181,12 @@ impl Tree {
     /// Otherwise a program that opens a file again and again would keep its lease for good.
     async fn make_way(&self, opener: &OpenFile) {
         let node = &opener.node;
-        let wanted =
-            node.shared.tenure.lock().as_ref().filter(|it| it.is_recalled).map(|it| (it.tenant.clone(), it.hold));
+        let wanted = node
+            .shared
+            .tenure
+            .lock()
+            .as_mut()
+            .and_then(|it| (it.is_recalled && !it.awaits_retry()).then(|| (it.tenant.clone(), it.hold)));
         if let Some((tenant, Hold::Lease(lease))) = wanted
             && !self.is_needed(node, Some(opener))
             && self.unsecure(node)
@@ -184,22 +202,23 @@ impl Tree {
     async fn take_lease(
         &self,
         client: &Client,
-        file: &OpenFile,
+        node: &Arc<Node>,
+        grip: &Grip,
         deadline: Instant,
         occasion: Occasion,
     ) -> Result<bool> {
         let is_edit = occasion == Occasion::Edit;
         let mut wait_max = if is_edit { self.timeout / 2 } else { Duration::ZERO };
-        while file.node.shared.tenure.lock().is_none() {
+        while node.shared.tenure.lock().is_none() {
             let wait = deadline.saturating_duration_since(Instant::now()).min(wait_max);
-            match client.take_lease(&file.grip.path, file.node.inode, wait).await {
-                Ok(Ok(lease)) => self.begin_tenure(file, Hold::Lease(lease)),
+            match client.take_lease(&grip.path, node.inode, wait).await {
+                Ok(Ok(lease)) => self.begin_tenure(node, grip, Hold::Lease(lease)),
                 Ok(Err(occupant)) if occupant.is_locked && !is_edit => return Ok(false),
                 Ok(Err(_)) if Instant::now() < deadline => {
                     wait_max = wait_max.max(OPENER_LOOK_GAP).min(self.timeout / 2)
                 }
                 Ok(Err(occupant)) => {
-                    tracing::warn!("{} is being written in place by {}", describe(&file.node), occupant.name);
+                    tracing::warn!("{} is being written in place by {}", describe(node), occupant.name);
                     return Err(FuseError(Errno::EBUSY));
                 }
                 // Its mode has changed since it was opened, which must not stop its descriptors.
@@ -214,7 +233,7 @@ impl Tree {
         let held = file.node.shared.tenure.lock().as_ref().map(|tenure| tenure.hold);
         if held != Some(Hold::Guard(Guard::InPlace)) && held != Some(Hold::Guard(guard)) {
             file.grip.tenant.files.run(vec![Op::Guard { path: file.grip.path.clone(), guard: Some(guard) }]).await?;
-            self.begin_tenure(file, Hold::Guard(guard));
+            self.begin_tenure(&file.node, &file.grip, Hold::Guard(guard));
         }
         Ok(())
     }
@@ -227,18 +246,19 @@ impl Tree {
             None => guard.map(Hold::Guard),
         };
         let Some(hold) = hold else { return };
-        self.begin_tenure(file, hold);
+        self.begin_tenure(&file.node, &file.grip, hold);
         node.state.lock().is_secured = hold != Hold::Guard(Guard::Appending);
         self.note_opened(node);
     }
 
-    fn begin_tenure(&self, file: &OpenFile, hold: Hold) {
-        let (node, tenant, taken) = (&file.node, file.grip.tenant.clone(), Instant::now());
+    fn begin_tenure(&self, node: &Arc<Node>, grip: &Grip, hold: Hold) {
+        let (tenant, taken) = (grip.tenant.clone(), Instant::now());
         let tenure = Tenure {
             tenant,
             hold,
             taken,
             kept_until: taken,
+            retries_due: Default::default(),
             is_recalled: false,
             justified_at: taken,
             emptying: Emptying::NotBegun,
@@ -323,7 +343,9 @@ impl Tree {
         if is_written || !is_needed || !tenure.is_recalled {
             tenure.justified_at = now;
         }
-        if !is_needed {
+        if tenure.awaits_retry() {
+            return false;
+        } else if !is_needed {
             return tenure.kept_until <= now;
         }
         match (tenure.is_recalled && is_idle, tenure.emptying) {

@@ -37,9 +37,27 @@ impl Tree {
         opening: Opening,
         retry: Option<Option<Reservation>>,
     ) -> Result<Arc<OpenFile>> {
-        if retry.is_none() && opening.access.write && !opening.appends {
-            self.await_recall(node).await;
+        if retry.is_some() || !opening.access.write || opening.appends {
+            return self.try_open(tenant, node, opening, retry).await;
         }
+        self.await_recall(node).await;
+        let opened = self.try_open(tenant, node, opening, None).await;
+        // Any other failure is for the second try to find, since the name may be another file's by now.
+        if matches!(opened, Err(FuseError::STALE))
+            && let Err(busy @ FuseError(Errno::EBUSY)) = self.keep_lease_for_retry(tenant, node).await
+        {
+            return Err(busy);
+        }
+        opened
+    }
+
+    async fn try_open(
+        self: &Arc<Self>,
+        tenant: &Arc<Tenant>,
+        node: &Arc<Node>,
+        opening: Opening,
+        retry: Option<Option<Reservation>>,
+    ) -> Result<Arc<OpenFile>> {
         if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
             return Err(FuseError::STALE);
         }

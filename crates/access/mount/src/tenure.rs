@@ -1,5 +1,6 @@
 //! What we hold to keep other writers off a file: its lease, or in a transaction a guard. `leases` takes and returns those.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,10 +15,19 @@ pub struct Tenure {
     pub taken: Instant,
     /// Until when it is kept though nothing needs it.
     pub kept_until: Instant,
+    /// For each open that was stale and has yet to try again: until when it is kept for that.
+    pub retries_due: VecDeque<Instant>,
     pub is_recalled: bool,
     /// When it was last found to be unwanted, or to be kept for more than an open.
     pub justified_at: Instant,
     pub emptying: Emptying,
+}
+
+impl Tenure {
+    pub fn awaits_retry(&mut self) -> bool {
+        self.retries_due.retain(|until| *until > Instant::now());
+        !self.retries_due.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]

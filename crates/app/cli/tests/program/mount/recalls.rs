@@ -77,3 +77,22 @@ fn a_mapping_that_is_made_and_touched_during_a_search_for_mappings_keeps_the_lea
     let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
     assert_eq!(said, "kept\n");
 }
+
+/// A descriptor that waits for long before it writes may rightly be overtaken.
+#[test]
+fn programs_of_two_mounts_that_open_a_file_and_write_at_once_are_not_refused() {
+    let program = r#"
+        import multiprocessing
+        def write(mount):
+            refused = 0
+            for _ in range(100):
+                began = time.monotonic()
+                file = os.open(f"{mount}/f", os.O_RDWR)
+                is_prompt = time.monotonic() - began < 0.1
+                refused += attempt(os.write, file, b"1") != 1 and is_prompt
+                attempt(os.close, file), time.sleep(0.05)
+            return refused
+        print(sum(multiprocessing.get_context("fork").Pool(6).map(write, ["here", "there"] * 3, 1)))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0\n");
+}
