@@ -1,6 +1,6 @@
 # A program that opened a file and wrote at once got `ESTALE`, if other mounts did so too
 
-**Showed.** Two programs on each of two mounts opened one file `r+`, wrote a byte and closed it, in a loop. About 1 write in 100 got `ESTALE`, straight after an `open` that had succeeded. 0.6.0 has it too.
+**Showed.** Two programs on each of two mounts opened one file `r+`, wrote a byte and closed it, in a loop. About 1 write in 100 got `ESTALE`, straight after an `open` that had succeeded. 0.6.0 has it too, also for a shell's `>`.
 
 **Cause.** The kernel tries a stale `open` only once more, so the lease must be held from the first try to the second. But it was returned as soon as a sibling had written and closed. And a first try that was found stale before it asked for the lease had none.
 
