@@ -782,7 +782,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
-| [script-commits-zeros-that-its-scratch-disk-lost](script-commits-zeros-that-its-scratch-disk-lost.md) | A script commits zeros that its scratch disk gave it (open) |
+| [script-commits-zeros-that-its-scratch-disk-lost](script-commits-zeros-that-its-scratch-disk-lost.md) | A script committed zeros that its scratch disk gave it |
 | [script-completes-though-its-command-met-an-outage](script-completes-though-its-command-met-an-outage.md) | A script completed though its command had found no namenode |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
@@ -926,7 +926,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
-| [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task is blamed for a write that its disk lost (open) |
+| [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task was blamed for a write that its disk lost |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |

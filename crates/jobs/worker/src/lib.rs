@@ -56,6 +56,7 @@ mod units;
 mod work_directory;
 #[expect(unsafe_code, reason = "it takes on an account's rights with setfsuid")]
 mod working_folder;
+mod writeback;
 
 use std::io;
 use std::sync::Arc;

@@ -37,7 +37,7 @@ const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 impl RunningAttempt {
     /// Commits what the commands did and printed, together with the task's "won" record.
     pub(super) async fn commit(&self, mut ran: CommandResults) -> AttemptResult<Win> {
-        self.check_writeback(&mut ran).await?;
+        self.check_writeback().await?;
         let machine_paths = self.machine_paths(&mut ran).await;
         let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
         let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
@@ -86,9 +86,9 @@ impl RunningAttempt {
         Arc::new(Winner { id, number, worker: self.context.name, duplicate, local, allowance, started_ms, duration_ms })
     }
 
-    async fn check_writeback(&self, ran: &mut CommandResults) -> AttemptResult<()> {
-        let Some(writeback) = ran.writeback.take() else { return Ok(()) };
-        Ok(self.context.host.blocking(|| writeback.finish()).await?)
+    async fn check_writeback(&self) -> AttemptResult<()> {
+        let Some(writeback) = self.writeback.lock().take() else { return Ok(()) };
+        Ok(writeback.after_success(&self.context.host).await?)
     }
 
     /// Gives what the task's note is to hold.
@@ -181,8 +181,8 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let failed = |why: &str| AttemptError::Failed(why.to_owned());
-        let mut ran = self.run_task(wanted.attempt).await?;
-        self.check_writeback(&mut ran).await?;
+        let ran = self.run_task(wanted.attempt).await?;
+        self.check_writeback().await?;
         let CommandResults { used_txn, input_bytes, printed, rows, .. } = ran;
         let Printed::ForReduces(sorter) = printed else { return Err(failed("has no reduces to print for")) };
         let run = self.sort_into_run(sorter).await?.map_err(|_| failed("found no room for its output"))?;

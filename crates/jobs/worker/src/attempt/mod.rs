@@ -20,7 +20,6 @@ mod commit;
 mod logs;
 mod processes;
 mod scripted;
-mod writeback;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -40,7 +39,6 @@ use pactfs_types::{ErrorKind, FsPath, Writer};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 
-use self::writeback::WritebackCheck;
 use crate::context::{LocalJob, Runner, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock;
@@ -49,6 +47,7 @@ use crate::outputs::write_behind::WriteBehind;
 use crate::streams::StderrTail;
 use crate::streams::timeout::Timeout;
 use crate::work_directory::AttemptFolder;
+use crate::writeback::WritebackCheck;
 
 /// An attempt that has waited this long for a slot goes back to the scheduler, which may know of a free one.
 const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
@@ -70,6 +69,8 @@ pub(crate) struct RunningAttempt {
     stderr: Arc<StderrTail>,
     has_log: Mutex<bool>,
     timeout: Timeout,
+    /// From when its commands start until its disks have been asked.
+    writeback: Mutex<Option<Arc<WritebackCheck>>>,
     /// If it has `outputs`, it takes this before it gives up its slot, and keeps it while it uploads them.
     upload_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// Held while its commit is under way. Stopping would not undo that, and would only hide how it ends.
@@ -93,7 +94,6 @@ struct CommandResults {
     /// What `$PACTFS_DATA` was.
     data_folder: Option<PathBuf>,
     write_behind: WriteBehind,
-    writeback: Option<WritebackCheck>,
     /// For [`Win::machine_paths`].
     machine_paths: Vec<PathBuf>,
     /// Those of the links that it has made. Its machine may lack some.
@@ -125,6 +125,7 @@ impl RunningAttempt {
             usage: Mutex::default(),
             has_log: Mutex::new(false),
             timeout: Timeout::default(),
+            writeback: Mutex::default(),
             upload_permit: Mutex::default(),
             commit_under_way: Default::default(),
         }
@@ -157,6 +158,10 @@ impl RunningAttempt {
             Some(recipe) => self.recompute(recipe).await,
             None => self.try_to_win().await,
         };
+        let tried = match tried {
+            Err(failed @ AttemptError::Failed(_)) => Err(self.blame_disks().await.unwrap_or(failed)),
+            tried => tried,
+        };
         let verdict = match tried {
             Ok(verdict) => return Some(verdict),
             Err(AttemptError::NoSlot) => return None,
@@ -182,6 +187,12 @@ impl RunningAttempt {
             Ok(None) if self.is_sealed_out().await => AttemptVerdict::Stopped,
             Ok(None) | Err(_) => verdict,
         })
+    }
+
+    /// A task that has read zeros in place of its own file may well fail, and is not at fault.
+    async fn blame_disks(&self) -> Option<AttemptError> {
+        let writeback = self.writeback.lock().take()?;
+        writeback.after_failure(&self.context.host).await.err().map(Into::into)
     }
 
     fn rival(&self, winner: Option<Writer>) -> Rival {

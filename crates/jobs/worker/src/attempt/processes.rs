@@ -22,7 +22,6 @@ use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
 use pactfs_types::Format;
 
-use super::writeback::WritebackCheck;
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
 use crate::data;
@@ -36,6 +35,7 @@ use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::{CommandEnd, CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
+use crate::writeback::WritebackCheck;
 
 const OUTAGE_LOOK_GAP: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,7 @@ struct Setting<'a> {
     txn: &'a Transaction,
     sharing: &'a Sharing,
     folder: &'a AttemptFolder,
-    writeback: &'a WritebackCheck,
+    writeback: &'a Arc<WritebackCheck>,
     data: Option<&'a DataView>,
     placement: &'a Placement,
     machine_lock: Option<Arc<MachineLock>>,
@@ -96,6 +96,7 @@ impl RunningAttempt {
         let counted = self.job.job.spec.counted(self.assignment.attempt.task.stage);
         let devices = self.context.devices.take(&self.context.host, counted).await?.ok_or(AttemptError::NoSlot)?;
         self.note_start();
+        *self.writeback.lock() = Some(writeback.clone());
         let setting = Setting {
             processes,
             txn: &txn,
@@ -161,7 +162,6 @@ impl RunningAttempt {
             last_ops: Vec::new(),
             folder: Some(folder),
             write_behind,
-            writeback: Some(writeback),
             machine_paths: processes.data.machine_folders.to_vec(),
             link_targets,
             data_folder,
@@ -175,7 +175,7 @@ impl RunningAttempt {
         }
     }
 
-    async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<(AttemptFolder, WritebackCheck)> {
+    async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<(AttemptFolder, Arc<WritebackCheck>)> {
         let (job_folder, id) = (self.job.folder(&self.context.host, processes).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
         let prepare = move || {
@@ -237,6 +237,7 @@ impl RunningAttempt {
         let unanswered_since =
             || setting.sharing.unanswered_since().into_iter().chain(setting.data_unanswered_since()).min();
         self.timeout.run_out(&self.context.host, timeout, unanswered_since).await;
+        setting.writeback.note_writes();
         AttemptError::Failed(format!("timed out after {timeout:?}"))
     }
 
@@ -308,6 +309,7 @@ impl RunningAttempt {
         );
         let command = async {
             let supervisor = setting.processes.supervisor_with(setting.site_for(program)).await?;
+            let supervisor = supervisor.reporting_disks_to(setting.writeback.clone());
             Ok(setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None).await?)
         };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.

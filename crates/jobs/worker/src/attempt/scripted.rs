@@ -60,7 +60,6 @@ impl RunningAttempt {
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: None,
-            writeback: None,
             machine_paths: Vec::new(),
             link_targets: Vec::new(),
             data_folder: None,

@@ -123,6 +123,9 @@ async fn work(
         launch.environment.extend(variables.map(|(name, value)| (name.into(), value)));
         *ending = run.supervise(supervisor, mount, launch, streams, ordered).await?;
         if ending.verdict != ScriptVerdict::Exited || ending.exit != ScriptExit::default() {
+            if matches!(ending.verdict, ScriptVerdict::Exited | ScriptVerdict::Failed(_)) {
+                run.check_writeback(false).await?;
+            }
             return Ok(None);
         }
         finish(mount).await?;
@@ -130,6 +133,7 @@ async fn work(
         sharing.failed_read().map_or(Ok(()), Err)?;
         run.trouble.check_none(&run.host).await?;
         ending.note = home::keep(run, Scope::Transaction(txn.files())).await?;
+        run.check_writeback(true).await?;
         Ok(Some(txn.clone()))
     };
     let ran = tokio::select! {

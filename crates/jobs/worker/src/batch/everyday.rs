@@ -1,6 +1,6 @@
 //! An ordinary run, whose writes commit as it goes.
 
-use pactfs_job_api::scripts::ScriptEnding;
+use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
 use pactfs_mount::Scope;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -20,6 +20,14 @@ pub(super) async fn run(
     let ran = ran.map(|ended| *ending = ended);
     let finished = finish(&mount).await;
     let saved = home::keep(run, Scope::Everyday(run.client.clone())).await.map(|note| ending.note = note);
+    let has_succeeded = ran.is_ok() && ending.verdict == ScriptVerdict::Exited && ending.exit == ScriptExit::default();
+    // What it made of a lost write may have committed, and another run might take that for finished work.
+    if matches!(ending.verdict, ScriptVerdict::Exited | ScriptVerdict::Stopped | ScriptVerdict::Lost(_))
+        && let Err(lost) = run.check_writeback(has_succeeded).await
+    {
+        ending.verdict = ScriptVerdict::Failed(format!("may have saved wrong bytes, since {lost}"));
+        return Ok(());
+    }
     if run.client.has_lost_locks() {
         return Err(AttemptError::CutShort("lost its locks, since its session had ended".to_owned()));
     }

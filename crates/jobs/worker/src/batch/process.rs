@@ -31,6 +31,7 @@ use crate::supervisor::messages::Interruption;
 use crate::supervisor::pool::Supervisor;
 use crate::supervisor::{CommandEnd, Exit};
 use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch, TROUBLE_FILE};
+use crate::writeback::WritebackCheck;
 
 /// These describe the place from which a script was submitted, and would mislead it.
 const UNINHERITED: [&str; 7] = [
@@ -53,6 +54,7 @@ pub(super) struct PreparedRun {
     pub site: Site,
     pub home: AttemptFolder,
     pub trouble: Arc<CommandTrouble>,
+    writeback: Arc<WritebackCheck>,
     devices: Arc<HeldDevices>,
     script: PathBuf,
     fence: String,
@@ -71,10 +73,12 @@ impl PreparedRun {
         scheduler: ScriptClient,
     ) -> AttemptResult<Self> {
         let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
-        let making =
-            host.blocking(move || io::Result::Ok((folder.script_home(id)?, folder.script_folder(id, &content)?)));
+        let making = host.blocking(move || {
+            let home = folder.script_home(id)?;
+            io::Result::Ok((WritebackCheck::begin(&home.folder.path)?, home, folder.script_folder(id, &content)?))
+        });
         let (folders, site) = tokio::join!(making, client.site());
-        let ((home, (control, script)), site) = (folders?, site?.unwrap_or_default());
+        let ((writeback, home, (control, script)), site) = (folders?, site?.unwrap_or_default());
         for path in [run.status.spec.folder.clone(), run.status.stdout_path(), run.status.stderr_path()] {
             if let (Some(tenancy), None) = (&home.tenancy, site.within(&path)) {
                 tenancy.spare(path.as_ref())?;
@@ -100,6 +104,7 @@ impl PreparedRun {
             site,
             home,
             trouble,
+            writeback,
             devices,
             script,
             fence,
@@ -110,6 +115,16 @@ impl PreparedRun {
 
     pub fn spec(&self) -> &ScriptSpec {
         &self.run.status.spec
+    }
+
+    /// Whether its disks have lost a write. Call it once nothing more is to be read from them.
+    pub async fn check_writeback(&self, has_succeeded: bool) -> io::Result<()> {
+        let writeback = self.writeback.clone();
+        if has_succeeded {
+            writeback.after_success(&self.host).await
+        } else {
+            writeback.after_failure(&self.host).await
+        }
     }
 
     /// The files for its stdout and its stderr.
@@ -216,6 +231,7 @@ impl PreparedRun {
     ) -> AttemptResult<ScriptEnding> {
         let ((interrupt, mut interruptions), stopped_as) = (mpsc::unbounded_channel(), OnceLock::new());
         let needed = (self.home.tenancy.clone(), self.devices.clone());
+        let supervisor = supervisor.reporting_disks_to(self.writeback.clone());
         let running =
             self.processes.supervisors.run(supervisor, launch, streams, needed, drop, Some(&mut interruptions));
         let interrupted = async {

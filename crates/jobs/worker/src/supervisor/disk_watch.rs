@@ -9,10 +9,12 @@
 
 use std::fs;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::fs::{Mode, OFlags};
 
 use super::launch::Launch;
 use super::limits::Excess;
@@ -62,6 +64,21 @@ impl DiskWatch {
             folders.push(WatchedFolder::new(temporary.into(), temporary != launch.folder));
         }
         Self { folders, gap: LOOK_GAP_MIN }
+    }
+
+    /// A folder on each watched disk but that of the command's own folder. The command may have yet to make its `TMPDIR`.
+    pub fn open_others(&self) -> Vec<OwnedFd> {
+        let (own, others) = self.folders.split_first().expect("its own folder comes first");
+        let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+        let open = |folder: &WatchedFolder| {
+            let path = own.path.join(&folder.path);
+            let path = path.ancestors().find(|it| it.exists())?;
+            if device(path) == device(&own.path) || is_in_pactfs_mount(path).unwrap_or(true) {
+                return None;
+            }
+            rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()
+        };
+        others.iter().filter_map(open).collect()
     }
 
     pub fn look(&mut self) -> Result<(), Excess> {

@@ -27,7 +27,7 @@ pub(super) enum SupervisorOrder {
     Isolate(NamespacePlan),
     /// For the next command. Answered by `Ready`, with the mount's device and its top folder.
     MountFuse { for_other_accounts: bool },
-    /// It comes with stdin, stdout and stderr.
+    /// It comes with stdin, stdout and stderr. Answered by `Ready`, with a folder on the disk of its `TMPDIR` if that is another.
     Launch(Box<Launch>),
     /// It is ignored if the command has just ended.
     Interrupt(Interruption),

@@ -137,6 +137,7 @@ impl Supervision {
 
     fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
         let disks = DiskWatch::new(launch);
+        self.answer(Ok(disks.open_others()))?;
         let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
                 self.tripwire.aim_at(command);

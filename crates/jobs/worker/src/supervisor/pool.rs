@@ -27,6 +27,7 @@ use super::messages::{
 };
 use super::namespace::NamespacePlan;
 use super::{PROGRAM_NAME, procfs};
+use crate::writeback::WritebackCheck;
 
 /// A supervisor with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
@@ -46,6 +47,7 @@ pub(crate) struct Supervisor {
     watching: JoinHandle<()>,
     /// What its command's processes need. `watching` shares it, since they outlast a supervisor that is dropped.
     needed: Arc<Mutex<Option<Box<dyn Send>>>>,
+    writeback: Option<Arc<WritebackCheck>>,
 }
 
 impl SupervisorPool {
@@ -86,7 +88,12 @@ impl SupervisorPool {
             give_pipes(&streams, id)?;
         }
         *supervisor.needed.lock() = Some(Box::new(needed));
+        let writeback = supervisor.writeback.take();
         supervisor.launch(launch, streams).await?;
+        let disks = supervisor.answer().await?;
+        if let Some(writeback) = writeback {
+            writeback.add_disks(disks);
+        }
         let end = supervisor.await_end(seen, interruptions).await?;
         *supervisor.needed.lock() = None;
         // Its namespace may be to blame.
@@ -142,7 +149,13 @@ impl Supervisor {
             }
             drop(kept);
         });
-        Ok(Self { socket, plan, watching, needed })
+        Ok(Self { socket, plan, watching, needed, writeback: None })
+    }
+
+    /// That check is to cover the `TMPDIR` of its next command, which only the supervisor sees as the command does.
+    pub fn reporting_disks_to(mut self, writeback: Arc<WritebackCheck>) -> Self {
+        self.writeback = Some(writeback);
+        self
     }
 
     /// Mounts a FUSE filesystem at the site path, for its next command. Returns the device to serve, and the top folder.
@@ -153,7 +166,12 @@ impl Supervisor {
 
     async fn ask(&mut self, order: &SupervisorOrder) -> io::Result<Vec<OwnedFd>> {
         self.socket.write_all(&frame(order)).await?;
-        let mut start = [0; 256];
+        self.answer().await
+    }
+
+    async fn answer(&mut self) -> io::Result<Vec<OwnedFd>> {
+        // Only the length, since another message may follow.
+        let mut start = [0; 4];
         let (received, descriptors) =
             self.socket.async_io(Interest::READABLE, || receive_with(&self.socket, &mut start)).await?;
         match receive(&mut start[..received].chain(&mut self.socket)).await? {

@@ -3,6 +3,8 @@
 use pactfs_job_api::{AttemptOutcome, Interruption};
 
 use super::rig::{Killed, Rig, check_says, wait_for};
+use super::script_runs::{check_ends, submit, with_ada};
+use super::site_path::can_mount_as_root;
 
 /// Replaces the worker by one whose folder is on what `mounting` puts at `disk`, unless this machine forbids that.
 pub fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
@@ -50,27 +52,81 @@ fn a_task_is_run_again_if_its_disk_was_full_even_for_a_time() {
 
 #[test]
 fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write() {
-    check_lost_write_is_noticed("head -c 32M /dev/urandom > step; sync step; rm step");
+    check_lost_write_is_noticed("disk", "head -c 32M /dev/urandom > step; sync step; rm step");
 }
 
 #[test]
 fn an_attempt_does_not_commit_if_its_disk_has_lost_a_write_to_a_file_with_no_name() {
-    check_lost_write_is_noticed("python3 $LOCAL/nameless.py");
+    check_lost_write_is_noticed("disk", "python3 $LOCAL/nameless.py");
 }
 
-fn check_lost_write_is_noticed(command: &str) {
+#[test]
+fn an_attempt_does_not_commit_if_the_disk_of_its_tmpdir_has_lost_a_write() {
+    check_lost_write_is_noticed("temporary", &format!("mkdir $TMPDIR; {LOSING_A_WRITE}"));
+}
+
+#[test]
+fn a_task_that_fails_after_its_disk_has_lost_a_write_is_not_blamed() {
+    check_lost_write_is_noticed("disk", "head -c 32M /dev/urandom > step; sync step; exit 1");
+}
+
+const LOSING_A_WRITE: &str = "head -c 32M /dev/urandom > $TMPDIR/step; sync $TMPDIR/step; rm $TMPDIR/step";
+
+/// The disk has less room than it claims, so its writes fail only when the kernel writes them back.
+fn worker_with_thin_disk(rig: &Rig, folder: &str) -> Option<Killed> {
+    let mounting = format!(
+        "mkdir -p thin {folder}; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
+        mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image {folder}"
+    );
+    worker_on(rig, &mounting)
+}
+
+fn check_lost_write_is_noticed(thin_folder: &str, command: &str) {
     let rig = Rig::without_accounts(1, 1);
     let nameless = "import os\nfile = os.open('.', os.O_TMPFILE | os.O_WRONLY)\nos.write(file, os.urandom(32 << 20))\nos.fsync(file)";
     std::fs::write(rig.local.join("nameless.py"), nameless).unwrap();
-    // The disk has less room than it claims, so its writes fail only when the kernel writes them back.
-    let mounting = "mkdir -p thin; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
-        mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image disk";
-    let Some(_worker) = worker_on(&rig, mounting) else { return };
+    let Some(_worker) = worker_with_thin_disk(&rig, thin_folder) else { return };
     rig.put("/in", "x\n");
-    let map = format!("duplicates = false\nmap.command = '{command}; cat'");
+    let temporary = format!("env.TMPDIR = '{}/temporary/own'", rig.scratch().display());
+    let map = format!("duplicates = false\n{temporary}\nmap.command = '{command}; cat'");
     rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &map)));
     let ended = || rig.attempts("job").into_iter().find(|it| it.outcome != AttemptOutcome::Running);
-    check_says(&wait_for("first attempt", ended).reason, &["has lost a write"]);
+    let first = wait_for("first attempt", ended);
+    check_says(&first.reason, &["has lost a write"]);
+    assert_eq!(first.outcome, AttemptOutcome::Interrupted);
+}
+
+#[test]
+fn a_script_fails_if_its_disk_has_lost_a_write() {
+    check_script_that_loses_a_write("disk", "", "true", "JobState=FAILED");
+}
+
+#[test]
+fn a_script_fails_if_the_disk_of_its_tmpdir_has_lost_a_write() {
+    check_script_that_loses_a_write("temporary", "", "true", "JobState=FAILED");
+}
+
+#[test]
+fn an_atomic_script_does_not_commit_if_its_disk_has_lost_a_write() {
+    check_script_that_loses_a_write("disk", "--atomic --no-requeue", "true", "JobState=NODE_FAIL");
+}
+
+#[test]
+fn an_atomic_script_that_fails_after_a_lost_write_is_not_blamed() {
+    check_script_that_loses_a_write("temporary", "--atomic --no-requeue", "false", "JobState=NODE_FAIL");
+}
+
+fn check_script_that_loses_a_write(thin_folder: &str, flags: &str, last_command: &str, state: &str) {
+    if !can_mount_as_root() {
+        return;
+    }
+    let rig = with_ada(Rig::without_accounts(1, 1));
+    let Some(_worker) = worker_with_thin_disk(&rig, thin_folder) else { return };
+    // A script has a `TMPDIR` in its home unless the one that it is given exists.
+    let flags = format!("{flags} --export=ALL,TMPDIR={}/temporary", rig.scratch().display());
+    let id = submit(&rig, &flags, &format!("{LOSING_A_WRITE}; echo made > result; {last_command}"));
+    check_ends(&rig, &id, &[state, "has lost a write"]);
+    assert_eq!(rig.exists("/ada/result"), !flags.contains("--atomic"));
 }
 
 #[test]
