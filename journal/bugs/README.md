@@ -227,7 +227,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
-| [exclusive-retry-overlaps-a-pythons-subprocess](exclusive-retry-overlaps-a-pythons-subprocess.md) | A killed exclusive step's tool writes over its retry's result (open) |
+| [exclusive-retry-overlaps-a-pythons-subprocess](exclusive-retry-overlaps-a-pythons-subprocess.md) | A killed exclusive step's tool wrote over its retry's result |
+| [exclusive-retry-overlaps-a-tool-in-its-own-session](exclusive-retry-overlaps-a-tool-in-its-own-session.md) | A killed exclusive step's tool in its own session writes over its retry's result (open) |
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
 | [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |

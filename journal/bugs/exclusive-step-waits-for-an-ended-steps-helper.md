@@ -5,6 +5,7 @@
 **Cause.** All of a step's descendants inherit the sockets that stand for its cores.
 
 **Fix.** Two were tried and undone, since [each let a step write over its retry](exclusive-retry-overlaps-its-killed-step.md), which is worse. Nothing tells a daemon from a program that is still at work.
+Its session does not: `setsid PROGRAM & wait` is waited for today, and would then write over its retry.
 
 **Test.** [A script](../../bugs/open/exclusive-step-waits-for-an-ended-steps-helper).
 

@@ -22,7 +22,10 @@ while found=$(grep -lszxF "$1" [0-9]*/environ | xargs -r grep -lszxF "$2"; grep 
     for file in $found; do kill -KILL "-${file%/*}" "${file%/*}"; done; sleep 0.01
 done"#;
 
-pub struct DeadMansSwitch(Option<Child>);
+/// The limit on file locks that all of one step's processes have.
+pub type StepMark = u64;
+
+pub struct DeadMansSwitch(Option<(Child, StepMark)>);
 
 impl DeadMansSwitch {
     /// Call this before `step` is started. Outside a batch script nothing tells one step from another, and it does nothing.
@@ -34,32 +37,35 @@ impl DeadMansSwitch {
         step.env(STEPS_VARIABLE, run);
         let limit = RandomState::new().hash_one(std::process::id()) >> 2;
         limit_locks(step, Some(limit));
-        let mut shell = Command::new("/bin/sh");
-        // It must outlive an outer step.
-        limit_locks(&mut shell, None);
-        shell
-            .args(["-c", SWITCH, "srun"])
-            .args(marks)
-            .arg(limit.to_string())
-            .env_clear()
-            .env("PATH", "/usr/bin:/bin")
-            .current_dir("/");
-        shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        shell.spawn().map(|shell| Self(Some(shell)))
+        let shell = unmarked_shell(SWITCH).args(marks).arg(limit.to_string()).stdin(Stdio::piped()).spawn()?;
+        Ok(Self(Some((shell, limit))))
+    }
+
+    pub fn mark(&self) -> Option<StepMark> {
+        self.0.as_ref().map(|(_, mark)| *mark)
     }
 
     /// The step's first process dies with us, so its group could not be found afterwards.
     pub fn note_started(&mut self, step: &Child) {
-        if let Some(shell) = self.0.as_mut().and_then(|shell| shell.stdin.as_mut()) {
+        if let Some(shell) = self.0.as_mut().and_then(|(shell, _)| shell.stdin.as_mut()) {
             _ = shell.write_all(format!("{}\n", step.id()).as_bytes());
         }
     }
 
     pub fn disarm(&mut self) {
-        if let Some(mut shell) = self.0.take() {
+        if let Some((mut shell, _)) = self.0.take() {
             _ = shell.kill().and_then(|()| shell.wait());
         }
     }
+}
+
+/// A shell that outlives our group, and an outer step.
+pub fn unmarked_shell(script: &str) -> Command {
+    let mut shell = Command::new("/bin/sh");
+    limit_locks(&mut shell, None);
+    shell.args(["-c", script, "srun"]).env_clear().env("PATH", "/usr/bin:/bin").current_dir("/");
+    shell.process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
+    shell
 }
 
 /// It leaves the limit alone if that cannot be so high.

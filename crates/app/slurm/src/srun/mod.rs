@@ -1,5 +1,6 @@
 //! `srun`: one task, within the job that calls it. Each call is a *step*, with a number and streams of its own.
 
+mod cores;
 mod dead_mans_switch;
 mod relay;
 mod witness;
@@ -8,28 +9,24 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{Seek, Write};
 use std::os::fd::AsFd;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
 use pactfs_job_api::scripts::{ArrayTask, STEPS_VARIABLE, ScriptId, ScriptSpec, ScriptStatus};
 use rustix::fs::{Access, Mode, OFlags};
-use rustix::io::{FdFlags, fcntl_setfd};
 
+use self::cores::HeldCores;
 use crate::environment::{EXPORT_VARIABLE, Environment, exported_to_step, starts_with};
 use crate::flags::{one_node, positive};
 use crate::login::Login;
 use crate::syntax::{gres, memory};
 
-const CORES_POLL: Duration = Duration::from_millis(50);
 const CANNOT_START: u8 = 2;
 /// In Slurm these change what a step reads or prints, or where it runs.
 const REFUSED_VARIABLES: [&str; 5] =
@@ -124,10 +121,11 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
         command.env("PWD", env::current_dir()?);
     }
-    let _cores =
-        (flags.exclusive && !flags.overlap).then(|| take_cores(job, flags.cpus_per_task.unwrap_or(1))).transpose()?;
+    let (run, wanted) = (variable("SLURM_RESTART_COUNT").unwrap_or(0), flags.cpus_per_task.unwrap_or(1));
+    let take_cores = || HeldCores::take(job, run, wanted, variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted));
+    let cores = (flags.exclusive && !flags.overlap).then(take_cores).transpose()?;
     match relay::Step::start(command, streams) {
-        Ok(step) => step.finish().context("cannot write the step's output"),
+        Ok(step) => step.finish(cores.as_ref()).context("cannot write the step's output"),
         Err(error) => {
             login.note(&format!("error: cannot start {}: {error}", program.display()));
             Ok(CANNOT_START)
@@ -221,23 +219,4 @@ impl Flags {
 
 fn variable<T: FromStr>(name: &str) -> Option<T> {
     env::var(name).ok()?.parse().ok()
-}
-
-/// A core is held by binding an abstract socket of its name. The command inherits that, and the kernel frees it however it ends.
-fn take_cores(job: ScriptId, wanted: u32) -> Result<Vec<UnixDatagram>> {
-    let (account, run) = (rustix::process::getuid().as_raw(), variable("SLURM_RESTART_COUNT").unwrap_or(0));
-    let bind = |core| {
-        UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("pactfs-step/{account}/{job}/{run}/{core}"))?)
-    };
-    let is_taken = |bound: &io::Result<_>| bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse);
-    loop {
-        let free = (0..variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted)).map(bind).filter(|bound| !is_taken(bound));
-        let held = free.take(wanted as usize).collect::<io::Result<Vec<_>>>()?;
-        if held.len() == wanted as usize {
-            held.iter().try_for_each(|socket| fcntl_setfd(socket, FdFlags::empty()))?;
-            return Ok(held);
-        }
-        drop(held);
-        std::thread::sleep(CORES_POLL);
-    }
 }

@@ -16,10 +16,12 @@ use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
+use super::cores::HeldCores;
 use super::dead_mans_switch::DeadMansSwitch;
 use super::witness::Witness;
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
+const ENDING: [Signal; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 /// The most that a pipe can hold. A read that empties it splits no line that was written whole.
 const PIPE_BYTES_MAX: usize = 1 << 20;
 
@@ -29,6 +31,7 @@ pub struct Step {
     witness: Witness,
     switch: DeadMansSwitch,
     relays: Vec<(PipeReader, File)>,
+    was_told_to_end: bool,
 }
 
 impl Step {
@@ -62,11 +65,11 @@ impl Step {
         let mut switch = DeadMansSwitch::arm(&mut command)?;
         let process = command.spawn()?;
         switch.note_started(&process);
-        Ok(Self { process, signals, witness: Witness::start()?, switch, relays })
+        Ok(Self { process, signals, witness: Witness::start()?, switch, relays, was_told_to_end: false })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
-    pub fn finish(mut self) -> io::Result<u8> {
+    pub fn finish(mut self, cores: Option<&HeldCores>) -> io::Result<u8> {
         let mut buffer = vec![0; PIPE_BYTES_MAX];
         let status = loop {
             self.pass_on_signals()?;
@@ -79,6 +82,13 @@ impl Step {
             let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
             retry_on_intr(|| poll(&mut watched, None))?;
         };
+        // A signal to our group may have ended the step before we read it.
+        self.was_told_to_end |=
+            std::iter::from_fn(|| self.signals.read_signal().ok()?).any(|it| is_ending(it.ssi_signo));
+        if let Some((cores, mark)) = cores.zip(self.switch.mark()).filter(|_| self.was_told_to_end || !status.success())
+        {
+            cores.keep_for(mark)?;
+        }
         self.switch.disarm();
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
@@ -97,6 +107,7 @@ impl Step {
         let step = Pid::from_raw(self.process.id() as i32);
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
+            self.was_told_to_end |= is_ending(received.ssi_signo);
             // A step may leave our group, as `timeout` does. The worker's supervisor, which leads our session, reaches it anywhere.
             let is_beside_us =
                 getpgid(Some(step)) == getpgid(None) || received.ssi_pid as i32 == getsid(None)?.as_raw();
@@ -123,4 +134,8 @@ impl Step {
         }
         Ok(())
     }
+}
+
+fn is_ending(number: u32) -> bool {
+    ENDING.iter().any(|&signal| signal as u32 == number)
 }

@@ -219,3 +219,33 @@ fn an_exclusive_step_that_a_signal_has_ended_keeps_its_cores_while_its_program_r
         touch go; srun --exclusive test -s result -a ! -e overlapped"#;
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
+
+#[test]
+fn an_exclusive_step_that_was_cut_short_keeps_its_cores_for_a_tool_without_its_descriptors() {
+    let Some(rig) = rig(1) else { return };
+    let step = r#"import os, signal, subprocess, sys
+signal.signal(signal.SIGHUP, lambda *_: os._exit(0)); signal.signal(signal.SIGUSR1, lambda *_: os._exit(1))
+tool = "echo > begun; until test -e go; do sleep 0.1; done; echo first > result"
+subprocess.run(tool, shell=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)"#;
+    let commands = format!(
+        "set -e; for signal in TERM HUP USR1; do mkdir $signal; cd $signal
+            srun --exclusive python3 -c '{step}' &
+            until test -s begun; do sleep 0.1; done; kill -$signal $!; wait $! || true
+            timeout 2 srun --exclusive touch overlapped || true
+            touch go; srun --exclusive test -s result -a ! -e overlapped; cd ..
+        done"
+    );
+    check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn no_exclusive_step_waits_for_a_failed_steps_daemon_or_a_sound_steps_helper_without_descriptors() {
+    let Some(rig) = rig(1) else { return };
+    let step = r#"import subprocess, sys
+fails = sys.argv[1] == "fails"
+subprocess.Popen(["sleep", "1000"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=fails)
+sys.exit(fails)"#;
+    let commands =
+        format!("for how in fails succeeds; do srun --exclusive python3 -c '{step}' $how; done; srun --exclusive true");
+    check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
+}
