@@ -5,7 +5,7 @@ Two reviews noted that the promise had been narrowed, with no record of why.
 
 **What the system does.** An attempt waits without limit for namenodes, and for the holders of a committed block that it reads. It no longer has the bytes of a block that it has sent.
 If too many of that block's holders are down, [it waits](../crates/access/client/src/data/absence.rs) for as long as it has run, and for 15 minutes at least. It is then cut short and run again, which does not count towards `max_attempts`.
-That holds only while it writes. One that reads such a block back [is cut short after 30 s](bugs/task-that-reads-its-own-file-waits-only-30-s.md), which is an open bug: a reboot then costs all of its work.
+One that [reads such a block back](bugs/task-that-reads-its-own-file-waits-only-30-s.md) waits alike.
 An atomic script is requeued in the same way. With `--no-requeue` it ends as `NODE_FAIL`, and is not run again.
 
 | option | a holder returns in time | the holders are gone for good |

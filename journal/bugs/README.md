@@ -932,7 +932,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
 | [task-takes-another-jobs-parts](task-takes-another-jobs-parts.md) | A job published without a part that another job's task had removed |
-| [task-that-reads-its-own-file-waits-only-30-s](task-that-reads-its-own-file-waits-only-30-s.md) | A task that reads back its own file waits only 30 s for its holders (open) |
+| [task-that-reads-its-own-file-waits-only-30-s](task-that-reads-its-own-file-waits-only-30-s.md) | A task that read back its own file waited only 30 s for its holders |
 | [tasks-first-appends-conflict](tasks-first-appends-conflict.md) | A task that appends to a missing file can lose a conflict (open) |
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |

@@ -1,11 +1,13 @@
-# A task that reads back its own file waits only 30 s for its holders (open)
+# A task that read back its own file waited only 30 s for its holders
 
 **Showed.** A task read a file that it had written, while the holders were away for 50 s and other datanodes were up. It was cut short after 30 s and run again, as in 0.6.0.
 
-**Cause.** A transaction's own blocks are located with no holder marked as unlikely, so the read sees no outage. Only writes have [the long wait](../waiting-for-own-blocks.md).
+**Cause.** A transaction's own blocks were located with no holder marked as unlikely, so the read saw no outage. Only writes had [the long wait](../waiting-for-own-blocks.md).
 
-**Fix.** None has been tried. Reads need that wait too.
+**Fix.** A read has that same wait. While it lasts, holders that the coordinator has lost are marked, as those of a committed block are.
 
-**Test.** [A script](../../bugs/open/task-that-reads-its-own-file-waits-only-30-s).
+**Test.** `nor_does_it_if_the_task_reads_back_its_own_file`.
+
+**Cost.** If the holders are gone for good, such a task is begun again after 15 minutes, and not 30 s.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

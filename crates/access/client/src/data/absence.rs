@@ -1,4 +1,5 @@
-//! Waiting out an outage of the datanodes that have an uncommitted block, for writers whose work is dear.
+//! Waiting out an outage of the datanodes that have an uncommitted block, for writers whose work is dear. They wait alike to
+//! store such a block and to read it back.
 //!
 //! Other datanodes are no help, since the writer no longer has the bytes. Nobody can tell whether a holder will return, so
 //! this is the ski-rental rule: wait for as long as it would take to do the work again.
@@ -16,7 +17,7 @@ use crate::link::cluster::ClusterLink;
 /// Long enough for a machine to boot.
 const WAIT_MIN: Duration = Duration::from_secs(15 * 60);
 
-/// For one try at storing a block.
+/// For one try at storing a block, or one round of a read.
 pub struct AbsenceWait {
     cluster: Arc<ClusterLink>,
     began: Instant,
@@ -51,8 +52,11 @@ impl AbsenceWait {
         Ok(())
     }
 
+    pub fn awaits(&self, holder: NodeName) -> bool {
+        self.cluster.host.now() - self.began < self.wait_max && self.cluster.datanodes.is_down(holder)
+    }
+
     fn absent(&self, holders: &[NodeName]) -> usize {
-        let is_patient = self.cluster.host.now() - self.began < self.wait_max;
-        holders.iter().filter(|&&name| is_patient && self.cluster.datanodes.is_down(name)).count()
+        holders.iter().filter(|&&name| self.awaits(name)).count()
     }
 }

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
+use super::absence::AbsenceWait;
 use super::budgets::{HoldsOpenBlocks, MemoryPermit};
 use super::fetch::BlockSource;
 use super::gathering::{FillingBlock, GatheredPart, PartRoom, StreamWindow};
@@ -488,6 +489,11 @@ impl OwnBlocks {
             fragments: Vec::new(),
             permit: ReadPermit::Writer(ticket),
         })
+    }
+
+    /// For a read that begins now.
+    pub fn absence_wait(&self) -> AbsenceWait {
+        AbsenceWait::new(self.plane.cluster.clone(), self.tickets.began)
     }
 
     /// For when a datanode may have found our tickets too old.

@@ -11,6 +11,7 @@ use pactfs_types::datanode::ReadPermit;
 use pactfs_types::op::{Answer, Located, Piece, ReadVersion, StepResult};
 use pactfs_types::{BlockId, Error, ErrorKind, Result};
 
+use super::absence::AbsenceWait;
 use super::fetch::{BlockMiss, BlockSource, Kept, WantedRange, fetch, spans_of};
 use super::own_blocks::{OwnBlocks, OwnBytes};
 use super::plane::DataPlane;
@@ -143,6 +144,13 @@ impl ReadPlan {
         }
         push_zeros(&mut parts, end - at);
         Ok(RangeLayout { parts, finished, version: Some(located.version) })
+    }
+
+    /// The coordinator says which holders of a committed block are down. This says so for our own, while they are waited for.
+    pub fn await_own_holders(&mut self, absence: &AbsenceWait) {
+        for source in self.sources.values_mut().filter(|source| matches!(source.permit, ReadPermit::Writer(_))) {
+            source.unlikely = source.datanodes.iter().copied().filter(|&holder| absence.awaits(holder)).collect();
+        }
     }
 
     pub async fn carry_out(self, plane: &DataPlane, kept: &mut Kept) -> Result<Vec<Result<Portion, RangeFailure>>> {

@@ -29,12 +29,14 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
     let mut pending: Vec<usize> = (0..ranges.len()).collect();
     let (mut retries, mut budget, mut tries) = (Retries::new(cluster), ROUND_BYTES_MAX, 0);
     let (mut kept, mut vain_locations, mut stranded) = (Kept::default(), 0, None);
+    let absence = driver.blocks.absence_wait();
     loop {
         let located = driver.locate(pending.iter().map(|&index| cut_to(&ranges[index], budget)).collect()).await?;
         let mut plan = if tries > 0 { ReadPlan::for_retry(budget) } else { ReadPlan::new(budget) };
         for (&index, located) in pending.iter().zip(located) {
             plan.add(&ranges[index], located, Some(&driver.blocks)).await.map_err(|error| driver.met_reading(error))?;
         }
+        plan.await_own_holders(&absence);
         let read = plan.carry_out(&driver.plane, &mut kept).await.map_err(|error| driver.met_reading(error))?;
         retries.deadline = retries.deadline + kept.time_well_spent();
         tries += 1;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pactfs_cluster::ClusterShape;
 use pactfs_types::Role;
 
 use super::rig::{FAILPOINT, Killed, Rig, check_says};
@@ -31,6 +32,33 @@ fn an_outage_of_the_datanodes_runs_no_task_again() {
     let (rig, _worker) = outage_under_a_read();
     eventually("its status says why", || rig.sh("pactfs job status reader").contains("datanodes that are down"));
     rig.nodes(Role::Datanode).iter().for_each(|datanode| rig.restart(datanode));
+    rig.sh("pactfs job wait reader");
+    assert_eq!((rig.status("reader").attempts, rig.output("reader")), (1, rig.sh("pactfs cat /reference | cksum")));
+}
+
+#[test]
+fn nor_does_it_if_the_task_reads_back_its_own_file() {
+    let rig = Rig::with(ClusterShape { datanodes: 6, ..Rig::settings(1, 1) });
+    let datanodes = rig.nodes(Role::Datanode);
+    let (holders, others) = datanodes.split_at(3);
+    others.iter().for_each(|datanode| rig.kill(datanode).unwrap());
+    rig.put("/in", "x\n");
+    rig.put("/reference", random_bytes(3_000_000));
+    let _worker = rig.impatient_worker("5s");
+    // The first read returns once the datanodes have the file.
+    let stage = format!(
+        "duplicates = false\nmax_attempts = 1\nmap.command = '''set -e; {FAILPOINT}; pactfs cat /reference | pactfs put - /own
+        pactfs cat /own > /dev/null; failpoint begun; pactfs cat /own | cksum'''"
+    );
+    rig.arm("begun");
+    rig.sh(&format!("pactfs job submit {}", rig.spec("reader", "/in", &stage)));
+    rig.reach("begun");
+    holders.iter().for_each(|datanode| rig.kill(datanode).unwrap());
+    others.iter().for_each(|datanode| rig.restart(datanode));
+    rig.release("begun");
+    std::thread::sleep(Duration::from_secs(10));
+    eventually("its status says why", || rig.sh("pactfs job status reader").contains("datanodes that are down"));
+    holders.iter().for_each(|datanode| rig.restart(datanode));
     rig.sh("pactfs job wait reader");
     assert_eq!((rig.status("reader").attempts, rig.output("reader")), (1, rig.sh("pactfs cat /reference | cksum")));
 }
