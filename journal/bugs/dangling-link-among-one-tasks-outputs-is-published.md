@@ -1,11 +1,13 @@
-# A link among one task's outputs is published though it dangles behind another (open)
+# A link among one task's outputs was published though it dangled behind another
 
 **Showed.** A task's outputs were `a -> /usr/share` and `b`, which led to `/out/j/a/nope`, `../j/a/nope` or `a/doc/../nope`. Each was published, as in 0.6.0.
 
-**Cause.** [The worker](dangling-link-through-a-machine-link-is-published.md) follows no link that leaves the output and comes back. It also keeps `..` in a target, which the scheduler drops.
+**Cause.** [The worker](dangling-link-through-a-machine-link-is-published.md) followed no link that leaves the output and comes back. It also kept `..` in a target, which the scheduler drops.
 
-**Fix.** None has been tried.
+**Fix.** The worker follows them from where they will be published. It looks for a target with its `..`, and lists it without. Vouching for no link at all in that case made the error name a sound one.
 
-**Test.** [A script](../../bugs/open/dangling-link-among-one-tasks-outputs-is-published).
+**Test.** `no_link_is_published_that_dangles_behind_another_or_after_many`.
+
+**Cost.** A task with an absolute link among its `outputs` asks for the site path.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

@@ -8,7 +8,7 @@
 `no_link_is_published_that_dangles_behind_another_or_after_many` shows both.
 
 **Left.** No worker knows the whole path if one of the links is made by another task, or through the transaction. Refusing all such links would fail sound jobs.
-Some links [among one task's outputs](dangling-link-among-one-tasks-outputs-is-published.md) are missed too.
+Some links [among one task's outputs](dangling-link-among-one-tasks-outputs-is-published.md) were missed too.
 
 **Test.** [A script](../../bugs/open/dangling-link-through-a-machine-link-is-published).
 

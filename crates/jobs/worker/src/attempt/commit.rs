@@ -24,7 +24,7 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::outputs::{LocalPlaces, Outputs, absolute_target, missing_targets, older_targets, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
-use crate::working_folder::{OutputEntry, WorkingFolder};
+use crate::working_folder::{OutputEntries, OutputEntry, WorkingFolder};
 
 const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 
@@ -253,8 +253,7 @@ impl RunningAttempt {
                 let ((older, entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
-                let links = entries.iter().filter(|(_, entry)| matches!(entry, OutputEntry::Link { .. }));
-                ran.link_targets.extend(links.filter_map(|(name, _)| absolute_target(&entries, name)));
+                ran.link_targets.extend(self.absolute_targets(&entries).await?);
                 ran.output_bytes =
                     outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;
@@ -266,6 +265,15 @@ impl RunningAttempt {
             Err(error) => Err(outputs.explain(error).await),
             won => won,
         }
+    }
+
+    async fn absolute_targets(&self, entries: &OutputEntries) -> AttemptResult<Vec<String>> {
+        if !entries.values().any(|entry| matches!(entry, OutputEntry::Link { target } if target.starts_with('/'))) {
+            return Ok(Vec::new());
+        }
+        let (output, site) = (&self.job.job.spec.output, self.job.client.site().await?);
+        let links = entries.iter().filter(|(_, entry)| matches!(entry, OutputEntry::Link { .. }));
+        Ok(links.filter_map(|(name, _)| absolute_target(entries, name, output, site.as_ref())).collect())
     }
 
     /// Whether it has no `outputs`, and made files in its working folder all the same.

@@ -25,6 +25,7 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobId;
 use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
+use pactfs_types::site::{Site, link_destination};
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
 
@@ -96,27 +97,51 @@ pub(crate) fn older_targets(
 /// Those that this machine lacks, or [a stand-in](Win::ALL_MISSING) if a record has no room for them. It blocks.
 pub(crate) fn missing_targets(targets: Vec<PathBuf>) -> Vec<PathBuf> {
     let is_missing = |it: &PathBuf| it.metadata().is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied);
-    let missing = Vec::from_iter(BTreeSet::from_iter(targets).into_iter().filter(is_missing));
+    let missing = Vec::from_iter(BTreeSet::from_iter(targets).into_iter().filter(is_missing).map(without_climbs));
     let bytes: usize = missing.iter().map(|target| target.as_os_str().len()).sum();
     if bytes <= OLDER_TARGETS_BYTES_MAX { missing } else { vec![Win::ALL_MISSING.into()] }
 }
 
-/// The absolute path that `link` leads to by way of the links among the `entries`, if any.
-pub(crate) fn absolute_target(entries: &OutputEntries, link: &str) -> Option<String> {
-    let (mut at, mut names, mut links_followed) = (Vec::new(), Vec::from_iter(link.rsplit('/')), 0);
+/// The scheduler knows a target by this path, since it takes `..` by the text alone.
+fn without_climbs(target: PathBuf) -> PathBuf {
+    target.iter().fold(PathBuf::new(), |mut path, name| {
+        if name == ".." {
+            path.pop();
+        } else {
+            path.push(name);
+        }
+        path
+    })
+}
+
+/// The absolute path outside the `output` that `link` leads to by way of the links among the `entries`, once those are published there.
+pub(crate) fn absolute_target(
+    entries: &OutputEntries,
+    link: &str,
+    output: &FsPath,
+    site: Option<&Site>,
+) -> Option<String> {
+    let top = Vec::from_iter(output.names());
+    let (mut at, mut names, mut links_followed) = (top.clone(), Vec::from_iter(link.rsplit('/')), 0);
     while let Some(name) = names.pop().filter(|_| links_followed <= LINKS_FOLLOWED_MAX) {
         match name {
             "" | "." => continue,
-            ".." => _ = at.pop()?,
+            ".." => _ = at.pop(),
             name => at.push(name),
         }
-        let Some(OutputEntry::Link { target }) = entries.get(&at.join("/")) else { continue };
-        names.extend(target.rsplit('/'));
-        if target.starts_with('/') {
+        let entry = at.strip_prefix(&top[..]).and_then(|below| entries.get(&below.join("/")));
+        let Some(OutputEntry::Link { target }) = entry else { continue };
+        let destination = link_destination(site, target);
+        if !target.starts_with('/') {
+            at.pop();
+        } else if Path::new(destination).starts_with(output.as_str()) {
+            at.clear();
+        } else {
+            names.extend(target.rsplit('/'));
             names.reverse();
             return Some(names.join("/"));
         }
-        at.pop();
+        names.extend(destination.rsplit('/'));
         links_followed += 1;
     }
     None

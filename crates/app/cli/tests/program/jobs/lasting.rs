@@ -208,9 +208,13 @@ fn no_link_is_published_that_dangles_behind_another_or_after_many() {
     for command in [
         "ln -s /usr/share a; ln -s a/no-such-reference result",
         "mkdir d; ln -s /usr d/a; ln -s ../d/a/share d/b; ln -s d/b/no/such result",
+        "ln -s /usr/share a; ln -s /out/job/a/no-such result",
+        "ln -s /usr/share a; ln -s /pactfs/out/job/a/no-such result",
+        "ln -s /usr/share a; ln -s ../job/a/no-such result",
+        "ln -s /usr a; ln -s a/bin/../no-such result",
         "for n in $(seq 40); do pactfs ln -s /usr/a/$(printf %01000d $n) /l$n; done; ln -s /usr/share/no-such result",
     ] {
         check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
     }
-    rig.sh(&run("ln -s /usr a; ln -s a/bin b; ln -s b/env c"));
+    rig.sh(&run("ln -s /usr a; ln -s a/bin b; ln -s b/env c; ln -s /out/job/a/bin d; ln -s ../job/a/bin/../bin/env e"));
 }
