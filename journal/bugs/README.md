@@ -377,7 +377,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that ran across `finalize` was stale for its own `chmod` |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
-| [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job is stale by its own `chmod` behind a link or a rename (open) |
+| [job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file](job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file.md) | A job is stale by a later job's `chmod` of a file that it read in a snapshot (open) |
+| [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job was stale by its own `chmod` behind a link or a rename |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
@@ -571,7 +572,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
-| [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hides another's of what it read in a snapshot (open) |
+| [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hid another's of what it read in a snapshot |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
 | [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` failed while its own mount moved a folder above the link |

@@ -21,6 +21,7 @@ mod exploring;
 mod forged;
 mod history;
 mod old_records;
+mod own_rights;
 mod permissions;
 mod redirecting;
 mod released;

@@ -1,6 +1,6 @@
 //! Modes, owners and extended attributes. They are read when a job ends, and compared with what its snapshot and its tasks' transactions had.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::{Answer, Kind, Op, Stat};
@@ -9,7 +9,7 @@ use pactfs_types::{FsPath, InodeId, Position, Result};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
-use super::digests::{Ask, Digest, NOTHING, answers, each, find, hash};
+use super::digests::{Ask, Digest, NOTHING, each, find, hash};
 use super::rows::JobRows;
 
 const XATTRS_AT_ONCE: usize = 64;
@@ -127,33 +127,6 @@ impl JobRows {
         };
         let first = inodes.into_iter().zip(attributes(pinned, &paths).await?).position(|it| !is_explained(it));
         Ok(first.map(|index| paths[index].clone()))
-    }
-
-    /// Today's permissions decide who may read in a named snapshot. So where the job alone has changed those on the way to a path
-    /// that a task read there, this moves the expected answer on to the present one.
-    pub(super) async fn follow_own_rights(&mut self, now: &impl Ask, pinned: (&impl Ask, Position)) -> Result<()> {
-        let seen = Vec::from_iter(self.carried.iter().filter(|it| matches!(it.0, Look::SnapshotRights(..))).cloned());
-        if seen.is_empty() {
-            return Ok(());
-        }
-        let own = HashSet::<_>::from_iter(self.attributes.own_changes().into_iter().map(|row| row.inode));
-        let looks = Vec::from_iter(seen.iter().map(|(look, _)| look).filter(|_| !own.is_empty()));
-        let present = answers(now, &looks, None).await?;
-        for ((look, then), answer) in seen.into_iter().zip(present) {
-            let path = match &look {
-                Look::SnapshotRights(_, path) if answer != then => path.clone(),
-                _ => continue,
-            };
-            let way = Vec::from_iter(std::iter::successors(Some(path), FsPath::parent));
-            let present = attributes(now, &way).await?;
-            if present.iter().flatten().any(|it| own.contains(&it.inode))
-                && self.first_with_new_attributes(now, pinned, &way, &present, 0).await?.is_none()
-            {
-                self.carried.remove(&(look.clone(), then));
-                self.carried.insert((look, answer));
-            }
-        }
-        Ok(())
     }
 
     /// Adds to `own` those that the round which has just failed has set.

@@ -535,6 +535,61 @@ fn a_job_is_not_outdated_by_tidying_its_own_links_or_by_its_own_mode_on_what_it_
 }
 
 #[test]
+fn a_job_is_not_outdated_by_its_own_mode_behind_a_link_or_a_rename() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; pactfs mkdir /ada; pactfs chown ada /ada; pactfs mkdir -p /out; pactfs chown ada /out");
+    rig.sh("export PACTFS_CLUSTER=$PWD/ada.toml
+        for name in a b c d/f e/f g/f; do echo r | pactfs put - /ada/$name; pactfs chmod 755 /ada/$name; done
+        pactfs ln -s ../ada/a /ada/to-a; pactfs ln -s /pactfs/ada/b /ada/to-b; pactfs ln -s e /ada/to-e");
+    rig.sh("pactfs snapshot create v1; pactfs mv /ada/g /ada/h");
+    for (name, read, change) in [
+        ("relative", "to-a", "chmod 200 /ada/a"),
+        ("absolute", "to-b", "chmod 644 /ada/b"),
+        ("renamed", "c", "chmod 644 /ada/c; pactfs mv /ada/c /ada/done"),
+        ("folder", "d/f", "chmod 0 /ada/d"),
+        ("linked-folder", "to-e/f", "chmod 0 /ada/e"),
+        ("moved-before", "g/f", "chmod 644 /ada/h/f"),
+    ] {
+        let stages = format!("map.command = 'set -e; pactfs cat --at v1 /ada/{read}; pactfs {change}'");
+        let run = format!("pactfs --cluster ada.toml job run {}", rig.spec(name, "/in", &stages));
+        rig.sh(&run);
+        check_says(&rig.sh(&run), &["up to date"]);
+    }
+}
+
+#[test]
+fn a_jobs_own_mode_hides_no_change_that_others_make_to_its_rights_in_a_snapshot() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /closed; pactfs chmod 700 /closed; pactfs mkdir -p /out; pactfs chown ada /out");
+    // Each has what happens to `$F` before the snapshot, before the job, and during the job.
+    for (name, changes) in [
+        ("link", ["pactfs mv $F /a; pactfs ln -s ../a $F", "pactfs chmod 600 /a", "pactfs chmod 644 /a"]),
+        ("moved", ["", "pactfs mv $F /b; pactfs chmod 600 /b", "pactfs chmod 644 /b"]),
+        ("returned", ["", "pactfs mv $F /closed/c", "pactfs mv /closed/c $F"]),
+        ("taken", ["", "", "pactfs mv $F /closed/d"]),
+    ] {
+        let [first, second, third] = changes.map(|change| format!("F=/{name}/f; {change}"));
+        rig.sh(&format!("echo r | pactfs put - /{name}/f; pactfs chown ada /{name}\n{first}\npactfs snapshot create {name}\n{second}"));
+        let stages = format!(
+            "duplicates = false\nmap.command = '{FAILPOINT}; pactfs chmod 750 /{name}; pactfs cat --at {name} /{name}/f; failpoint {name}'"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.arm(name);
+        rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
+        rig.reach(name);
+        rig.sh(&third);
+        rig.release(name);
+        rig.sh(&format!("pactfs --cluster ada.toml job wait {name}"));
+        check_says(
+            &rig.refused(&format!("pactfs --cluster ada.toml job run {spec}")),
+            &[&format!("in the snapshot {name}")],
+        );
+    }
+}
+
+#[test]
 fn a_job_is_stale_once_its_tasks_would_be_let_into_what_a_link_in_a_snapshot_leads_to() {
     let rig = Rig::new(1, 1);
     rig.add_user("ada", "lab");
