@@ -783,6 +783,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [schedule-set-again-makes-no-snapshot](schedule-set-again-makes-no-snapshot.md) | Setting the schedule that `init` had made gave no snapshot |
 | [schedule-set-returns-before-its-first-snapshot](schedule-set-returns-before-its-first-snapshot.md) | `snapshot schedule set` returned before its first snapshot existed |
 | [scheduler-multiplies-huge-requests](scheduler-multiplies-huge-requests.md) | The scheduler made ten times a request's size of it |
+| [schedulers-clock-deletes-what-jobs-keep](schedulers-clock-deletes-what-jobs-keep.md) | A scheduler's wrong clock deleted what jobs keep |
+| [schedulers-clock-forgets-ended-jobs](schedulers-clock-forgets-ended-jobs.md) | A scheduler's wrong clock forgets jobs that have ended (open) |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
 | [script-commits-zeros-that-its-scratch-disk-lost](script-commits-zeros-that-its-scratch-disk-lost.md) | A script committed zeros that its scratch disk gave it |
 | [script-completes-though-its-command-met-an-outage](script-completes-though-its-command-met-an-outage.md) | A script completed though its command had found no namenode |

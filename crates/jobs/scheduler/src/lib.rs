@@ -26,6 +26,7 @@
 #![forbid(unsafe_code)]
 
 mod active;
+mod ages;
 mod board;
 mod clock;
 mod config;

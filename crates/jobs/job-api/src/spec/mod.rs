@@ -17,7 +17,7 @@ use crate::counted::Counted;
 use crate::queues::DEFAULT_QUEUE;
 use crate::report::Stage;
 
-const KEEP_REPLACED: Duration = Duration::from_secs(24 * 3600);
+pub const KEEP_REPLACED: Duration = Duration::from_secs(24 * 3600);
 const KEEP_REPLACED_MAX: Duration = Duration::from_secs(3650 * 24 * 3600);
 use crate::resources::Resources;
 

@@ -320,14 +320,23 @@ impl Active {
             let before = self.host.wall_clock();
             self.host.sleep(history.min(self.ledger.resumable_for).clamp(PRUNING_GAP_MIN, PRUNING_GAP_MAX)).await;
             let now_ms = before.min(self.host.wall_clock()).as_millis() as u64;
+            if let Err(error) = self.ledger.load_ages().await {
+                tracing::warn!(%error, "cannot read the ages of what jobs keep");
+            }
+            let (began, mut has_seen_all_work) = (self.host.now(), false);
             if !nothing_due_ms.contains(&now_ms) {
                 match self.ledger.prune(now_ms, history.as_millis() as u64).await {
-                    Ok(next_ms) => nothing_due_ms = now_ms..next_ms,
+                    Ok(next_ms) => (nothing_due_ms, has_seen_all_work) = (now_ms..next_ms, true),
                     Err(error) => tracing::warn!(%error, "cannot prune the history of jobs"),
                 }
             }
-            if let Err(error) = self.ledger.prune_replaced(Duration::from_millis(now_ms)).await {
-                tracing::warn!(%error, "cannot remove the outputs that jobs have replaced");
+            match self.ledger.prune_replaced(Duration::from_millis(now_ms)).await {
+                Ok(()) if has_seen_all_work => self.ledger.ages.lock().forget_unseen(began),
+                Ok(()) => {}
+                Err(error) => tracing::warn!(%error, "cannot remove the outputs that jobs have replaced"),
+            }
+            if let Err(error) = self.ledger.save_ages().await {
+                tracing::warn!(%error, "cannot save the ages of what jobs keep");
             }
         }
     }

@@ -16,6 +16,7 @@
 //! | `retire` | the final status, and any work that is kept | never sees it |
 //! | `prune` | nothing of it but its output | |
 
+mod ages;
 mod drained;
 pub(crate) mod name_record;
 pub(crate) mod origins;
@@ -43,10 +44,12 @@ use pactfs_job_api::{JobState, JobStatus};
 use pactfs_net::formats;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, Removal, Step};
 use pactfs_types::{Error, ErrorKind, FsPath, Result, User};
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
 use self::name_record::{NameRecord, Remains, Sessions};
+use crate::ages::Ages;
 use crate::planning::inputs::both;
 use crate::planning::provenance::Provenance;
 
@@ -66,6 +69,7 @@ pub(crate) struct Ledger {
     pub outside_reserve: Client,
     pub term: Term,
     pub resumable_for: Duration,
+    pub ages: Mutex<Ages>,
 }
 
 fn tell_of_removed(path: &FsPath, may_resume: bool) -> String {
@@ -96,6 +100,7 @@ impl Ledger {
             outside_reserve: client.acting_for(user),
             term,
             resumable_for,
+            ages: Mutex::default(),
         }
     }
 
@@ -178,6 +183,9 @@ impl Ledger {
             });
             failpoint("retiring").await;
             txn.commit_with(step).await?;
+            if named.keeps_folder() {
+                self.age_of_work(&named);
+            }
             failpoint("retired").await;
             Ok(Some(named.status))
         })

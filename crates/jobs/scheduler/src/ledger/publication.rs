@@ -70,8 +70,7 @@ impl Ledger {
                 step.push(Op::SetAttributes { path: output.clone(), change });
             }
             if is_occupied && !job.spec.replaced_is_kept_for().is_zero() {
-                let until = self.host.wall_clock() + job.spec.replaced_is_kept_for();
-                step.push(Op::KeepRemoved { folder: replaced::folder_for(job, until)? });
+                step.push(Op::KeepRemoved { folder: replaced::folder_for(job, self.host.wall_clock())? });
             }
             step.push(folder(job.published(), 0o700));
             let note =

@@ -4,6 +4,8 @@
 //! A name belongs to one user, and its record outlives the job. Whoever wants to change a record first reads it and
 //! decides at leisure. The transaction is then a compare-and-swap, which does nothing if the record has another job.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
@@ -203,7 +205,9 @@ impl Ledger {
                 next_ms = next_ms.min(named.status.kept_until_ms.unwrap_or(u64::MAX));
                 let Some(ended_ms) = named.status.ended_ms else { continue };
                 match named.status.kept_until_ms {
-                    Some(until_ms) if until_ms < now_ms => self.discard_kept(&named, JobState::Failed).await?,
+                    Some(until_ms) if self.age_of_work(&named) >= self.resumable_for && until_ms < now_ms => {
+                        self.discard_kept(&named, JobState::Failed).await?
+                    }
                     None if ended_ms.saturating_add(history_ms) < now_ms => self.forget(&named).await?,
                     _ => {}
                 }
@@ -213,6 +217,11 @@ impl Ledger {
                 return Ok(next_ms);
             }
         }
+    }
+
+    /// A job that is resumed and fails again has a new date, and so a new age.
+    pub(super) fn age_of_work(&self, named: &NameRecord) -> Duration {
+        self.age_of(&(named.id, named.status.kept_until_ms))
     }
 
     async fn forget(&self, ended: &NameRecord) -> Result<()> {

@@ -57,3 +57,4 @@ mod wakeful;
 mod wholeness;
 mod why;
 mod winners;
+mod wrong_clocks;
