@@ -511,7 +511,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [moved-link-is-forgotten](moved-link-is-forgotten.md) | A writer lost a link that it had made, if that link's folder had moved |
 | [moved-working-folder-is-stale](moved-working-folder-is-stale.md) | A path that started in a folder which another mount had moved gave `ESTALE` |
 | [nameless-file-grows-mount-memory](nameless-file-grows-mount-memory.md) | A mount's memory grew with every read of a file that had lost its name |
-| [namenode-aborts-on-a-read-error](namenode-aborts-on-a-read-error.md) | A namenode aborts when its disk fails a read (open) |
+| [namenode-aborts-on-a-read-error](namenode-aborts-on-a-read-error.md) | A namenode aborted when its disk failed a read |
 | [namenodes-shed-and-stay-full](namenodes-shed-and-stay-full.md) | Namenodes shed a snapshot and stayed full |
 | [namenodes-told-of-no-datanodes-ask-none](namenodes-told-of-no-datanodes-ask-none.md) | Blank namenodes made a new filesystem at once, if the cluster had been set up with no datanodes |
 | [names-send-escapes-to-terminals](names-send-escapes-to-terminals.md) | `ls` and `snapshot list` sent other users' escapes to the terminal |

@@ -4,13 +4,21 @@
 //! node that looks alive.
 
 use std::cell::Cell;
+use std::io::Write;
 use std::panic::{self, UnwindSafe};
+
+use pactfs_store::DiskFailure;
 
 thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
 
 pub fn make_fatal() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        if let Some(DiskFailure(why)) = panic.payload().downcast_ref() {
+            // The log may lie on the same disk.
+            _ = writeln!(std::io::stderr(), "pactfs: stopping: {why}");
+            std::process::exit(1);
+        }
         report(panic);
         if !IS_CONTAINED.get() {
             std::process::abort();

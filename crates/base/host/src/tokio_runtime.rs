@@ -101,7 +101,8 @@ impl Runtime for Tokio {
     }
 
     fn halt(&self, why: &str) -> ! {
-        eprintln!("pactfs: stopping: {why}");
+        // The log may lie on the disk that has failed.
+        _ = std::io::Write::write_all(&mut std::io::stderr(), format!("pactfs: stopping: {why}\n").as_bytes());
         std::process::exit(1)
     }
 }

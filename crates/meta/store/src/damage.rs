@@ -2,6 +2,16 @@
 
 use std::io;
 
+/// What the store panics with when its disk fails in a call that cannot return an error. It is no bug, so the program
+/// says why and exits, as for any other failure of a disk.
+pub struct DiskFailure(pub String);
+
+impl DiskFailure {
+    pub(crate) fn raise(why: String) -> ! {
+        std::panic::panic_any(Self(why))
+    }
+}
+
 /// An error that says the disk no longer holds what was written to it.
 pub(crate) fn damage(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())

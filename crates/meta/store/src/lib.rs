@@ -38,6 +38,7 @@ mod version;
 mod view;
 
 pub use checkpoint::{CheckedPacks, Checkpoint, Digest, Import, PackImport, PackPage, Page, PageCursor};
+pub use damage::DiskFailure;
 pub use header::{FORMAT, Origin};
 pub use layout::bytes_freed_by;
 pub use store::{Relic, Store};

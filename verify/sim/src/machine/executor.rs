@@ -207,7 +207,8 @@ fn micros(time: Duration) -> u64 {
 }
 
 fn describe(panic: &dyn Any) -> &str {
-    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied()).unwrap_or("no message")
+    let of_store = panic.downcast_ref().map(|pactfs_store::DiskFailure(why)| why);
+    panic.downcast_ref().or(of_store).map(String::as_str).or(panic.downcast_ref().copied()).unwrap_or("no message")
 }
 
 struct TaskWaker {

@@ -50,3 +50,38 @@ fn a_command_fails_if_its_output_is_refused_as_it_closes() {
     // It has printed nothing, and its change is made.
     cluster.sh(&format!("{refused} pactfs mkdir /made >> out"));
 }
+
+/// Once the file `failing` exists, `CALL` fails on a namenode's store.
+const STORE_FAILS: &str = r#"
+    #include <errno.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    long syscall(long, ...);
+    int access(const char *, int);
+    long readlink(const char *, char *, unsigned long);
+    long CALL(int file, long bytes, long count, long offset) {
+        char link[64], path[4096] = "";
+        sprintf(link, "/proc/self/fd/%d", file);
+        if (!access("failing", 0) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/rows"))
+            return errno = EIO, -1;
+        return syscall(SYS_CALL, file, bytes, count, offset);
+    }"#;
+
+#[test]
+fn a_namenode_whose_store_fails_a_read_or_a_sync_says_so_and_exits_1() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir tree; (cd tree; seq -f name-%g 5000 | xargs touch); pactfs put -r tree /tree");
+    let addr = cluster.ps().into_iter().find(|node| &*node.name == "nn1").unwrap().addr;
+    for call in ["pread64", "fdatasync"] {
+        let failing = preload(&cluster, &STORE_FAILS.replace("CALL", call));
+        let done = cluster.try_sh(&format!(
+            "pactfs cluster kill --dir cluster nn1 || true; rm -f failing
+            {failing} timeout 120 pactfs namenode --config cluster/nodes/nn1.toml --listen {addr} --data cluster/nn1 &> log & node=$!
+            pactfs admin wait-safe; touch failing
+            while kill -0 $node 2> /dev/null; do pactfs mkdir /$RANDOM$RANDOM || true; done
+            cat log >&2; wait $node"
+        ));
+        done.failed(1, "check this namenode's disk");
+    }
+}

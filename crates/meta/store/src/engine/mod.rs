@@ -26,6 +26,7 @@ use pactfs_types::batch::{RowKey, RowValue};
 use serde::{Deserialize, Serialize};
 pub(crate) use trees::are_well_formed;
 
+use crate::damage::DiskFailure;
 pub(crate) use crate::damage::{damage, is_damage};
 pub use crate::span::KeyRange;
 
@@ -134,7 +135,9 @@ pub struct Opened {
 pub(crate) fn stop(snapshot: &dyn EngineSnapshot, error: &io::Error) -> ! {
     if is_damage(error) {
         snapshot.condemn();
-        panic!("the database is damaged ({error}); restart this namenode, and it will catch up from the others");
+        DiskFailure::raise(format!(
+            "the database is damaged ({error}); restart this namenode, and it will catch up from the others"
+        ));
     }
-    panic!("cannot use the database: {error}; check this namenode's disk, then restart it")
+    DiskFailure::raise(format!("cannot use the database: {error}; check this namenode's disk, then restart it"))
 }

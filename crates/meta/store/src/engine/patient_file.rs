@@ -14,6 +14,7 @@ use redb::{BackendError, StorageBackend};
 use rustc_hash::FxHashMap;
 
 use super::checked_file::CheckedFile;
+use crate::damage::DiskFailure;
 
 #[derive(Clone, Debug)]
 pub(super) struct PatientFile(Arc<Shared>);
@@ -76,7 +77,9 @@ impl PatientFile {
     /// A failed sync cannot be repeated: the kernel may have dropped the pages, and would report success next time.
     fn sync(&self) {
         if let Err(error) = self.0.file.sync_data() {
-            panic!("cannot sync the database: {error}; check this namenode's disk, then restart it");
+            DiskFailure::raise(format!(
+                "cannot sync the database: {error}; check this namenode's disk, then restart it"
+            ));
         }
     }
 }
