@@ -422,7 +422,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [late-lines-are-lost-at-a-second-takeover](late-lines-are-lost-at-a-second-takeover.md) | A late attempt's record is lost if the scheduler restarts again at once (open) |
 | [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
-| [late-open-takes-an-empty-mount-point](late-open-takes-an-empty-mount-point.md) | A slow disk that is unmounted as it opens leaves its mount point served (open) |
+| [late-open-takes-an-empty-mount-point](late-open-takes-an-empty-mount-point.md) | A slow disk that was unmounted as it opened left its mount point served |
 | [late-submission-revives-cancelled-job](late-submission-revives-cancelled-job.md) | A job that had been cancelled came back and published |
 | [late-truncate-wipes-confirmed-append](late-truncate-wipes-confirmed-append.md) | `O_TRUNC` wiped what others appended after the open |
 | [late-worker-loses-its-attempts-lines](late-worker-loses-its-attempts-lines.md) | A takeover lost the attempts of a worker that came back after their job had ended |

@@ -63,7 +63,9 @@ fn is_blank(path: &Path) -> bool {
 
 /// A folder as the process found it when it started.
 pub struct Found {
-    path: PathBuf,
+    pub path: PathBuf,
+    /// From before anything was read.
+    pub identity: Option<(u64, u64)>,
     name: Option<NodeName>,
     is_blank: bool,
     device: Option<u64>,
@@ -73,8 +75,10 @@ pub struct Found {
 
 impl Found {
     pub fn at(path: PathBuf) -> Self {
+        let identity = identity_of(&path);
         let (name, has_filesystem) = (DataFolder::name_of(&path), pactfs_datanode::has_filesystem(&path));
         Self {
+            identity,
             name,
             is_blank: is_blank(&path),
             device: device_of(&path),
@@ -119,6 +123,7 @@ mod tests {
     fn taken(folders: &[(&str, u64)], known: &str) -> String {
         let found = Vec::from_iter(folders.iter().zip('a'..).map(|(&(label, device), path)| Found {
             path: path.to_string().into(),
+            identity: None,
             name: label.parse().ok(),
             is_blank: label.is_empty(),
             device: Some(device),

@@ -29,6 +29,7 @@ use pactfs_upgrade::DataFolder;
 use parking_lot::Mutex;
 
 pub use crate::folders::Folders;
+use crate::folders::Found;
 
 /// How often it looks for new folders, and at each disk that is being served.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -137,11 +138,11 @@ impl Supervisor {
     }
 
     /// Waits for a coordinator, and returns the blank folders that are sure to be new disks.
-    async fn join(self: &Arc<Self>) -> BTreeSet<PathBuf> {
+    async fn join(self: &Arc<Self>) -> BTreeMap<PathBuf, Found> {
         let paths = self.list_folders().await.unwrap_or_else(|error| self.host.halt(&format!("{error:#}")));
         let look = |path: &PathBuf| {
             let path = path.clone();
-            self.host.timeout(FIRST_LOOK_TIME_MAX, self.host.blocking(move || folders::Found::at(path)))
+            self.host.timeout(FIRST_LOOK_TIME_MAX, self.host.blocking(move || Found::at(path)))
         };
         let found = Vec::from_iter(join_all(paths.iter().map(look)).await.into_iter().flatten());
         let has_filesystem = found.len() < paths.len() || found.iter().any(|folder| folder.has_filesystem);
@@ -154,13 +155,14 @@ impl Supervisor {
             filesystem,
         );
         let ours = known.await.into_iter().filter(|&name| self.config.receipt_key(name).is_some());
-        folders::expected_new(&found, ours, self.config.folders.base_device())
+        let new = folders::expected_new(&found, ours, self.config.folders.base_device());
+        found.into_iter().filter(|it| new.contains(&it.path)).map(|it| (it.path.clone(), it)).collect()
     }
 
-    async fn tend(self: Arc<Self>, path: PathBuf, mut is_expected_new: bool) {
+    async fn tend(self: Arc<Self>, path: PathBuf, mut expected_new: Option<Found>) {
         let (mut pause, mut said) = (Duration::ZERO, String::new());
         loop {
-            let Err(error) = self.serve(&path, std::mem::take(&mut is_expected_new), &mut said).await;
+            let Err(error) = self.serve(&path, expected_new.take(), &mut said).await;
             let why = format!("{error:#}");
             if why != said {
                 tracing::error!(folder = %path.display(), why, "a folder is not being served; trying on");
@@ -170,10 +172,19 @@ impl Supervisor {
         }
     }
 
-    async fn serve(self: &Arc<Self>, path: &Path, is_expected_new: bool, said: &mut String) -> Result<Infallible> {
-        let first = self.identity_of(path).await;
+    async fn serve(
+        self: &Arc<Self>,
+        path: &Path,
+        expected_new: Option<Found>,
+        said: &mut String,
+    ) -> Result<Infallible> {
+        let is_expected_new = expected_new.is_some();
+        let first = match expected_new {
+            Some(found) => found.identity,
+            None => self.identity_of(path).await,
+        };
         let (this, folder) = (self.clone(), path.to_owned());
-        let opening = pin!(self.host.blocking(move || this.open(&folder, is_expected_new)));
+        let opening = pin!(self.host.blocking(move || this.open(&folder, first, is_expected_new)));
         let OpenDisk { name, datanode, disk, bulkhead } =
             match select(opening, pin!(self.until_replaced(path, first))).await {
                 Either::Left((opened, _)) => opened?,
@@ -210,7 +221,10 @@ impl Supervisor {
     }
 
     /// The folder's lock keeps it from being opened while any thread of its last datanode still has it.
-    fn open(&self, path: &Path, is_expected_new: bool) -> Result<OpenDisk> {
+    ///
+    /// Any read may hang until the disk has been unmounted. So nothing is written but in the folder that the path led to `first`,
+    /// before anything was read. Only a new one may have been missing then.
+    fn open(&self, path: &Path, first: Option<(u64, u64)>, is_expected_new: bool) -> Result<OpenDisk> {
         let template = &self.config.template;
         let name = match DataFolder::name_of(path) {
             Some(name) => name,
@@ -226,7 +240,11 @@ impl Supervisor {
         })?;
         let listener = self.port.listen(&name).with_context(|| format!("{name} is served from another folder"))?;
         let owner = DataFolder::owner(name, &self.config.cluster);
-        let (folder, ()) = DataFolder::claim(path, &owner, |disk| Ok(pactfs_datanode::check_format(disk)?))?;
+        let (folder, ()) = DataFolder::claim(path, &owner, |disk| {
+            let is_same = first.map_or(is_expected_new, |first| disk.identity() == Some(first));
+            ensure!(is_same, "it was unmounted or replaced while it was being opened");
+            Ok(pactfs_datanode::check_format(disk)?)
+        })?;
         if let Err(error) = folder.mark(formats::in_force()) {
             tracing::warn!(disk = %name, %error, "cannot mark the data folder with the cluster's format");
         }

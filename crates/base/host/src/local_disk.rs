@@ -63,6 +63,11 @@ impl LocalDisk {
         named_by(&fs::read_to_string(root.join(OWNER_FILE)).ok()?).map(str::to_owned)
     }
 
+    /// The device and inode of the folder that was claimed.
+    pub fn identity(&self) -> Option<(u64, u64)> {
+        self.folder.identity()
+    }
+
     pub fn write_label(&self) -> io::Result<()> {
         self.lacking_label.as_ref().map_or(Ok(()), |label| replace_file(self, OWNER_FILE, label.as_bytes()))
     }

@@ -167,3 +167,15 @@ fn a_disk_that_hangs_as_it_is_opened_is_swapped_without_a_restart() {
     rustix::fs::renameat_with(rustix::fs::CWD, new, rustix::fs::CWD, slot, rustix::fs::RenameFlags::EXCHANGE).unwrap();
     await_disks(&cluster, 4, 0);
 }
+
+#[test]
+fn a_disk_that_is_unmounted_as_it_is_opened_leaves_its_mount_point_alone() {
+    let (cluster, _) = gathered();
+    cluster.sh("mv disks/dn2 slow; mv slow/owner label; mkfifo slow/owner");
+    let _machine = Machine::start(&cluster);
+    await_disks(&cluster, 2, 1);
+    // The FIFO opens once the process reads it. That read ends after the folder has gone.
+    cluster.sh("mv slow disks/slot; exec 3> disks/slot/owner; mv disks/slot slow; mkdir disks/slot; cat label >&3");
+    await_log(&cluster, "no disk is mounted on it");
+    assert_eq!(cluster.sh("ls disks/slot"), "");
+}
