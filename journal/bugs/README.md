@@ -184,7 +184,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
-| [dead-datanode-and-failover-stop-shedding](dead-datanode-and-failover-stop-shedding.md) | A dead datanode and a failover stop all shedding (open) |
+| [dead-datanode-and-failover-stop-shedding](dead-datanode-and-failover-stop-shedding.md) | A dead datanode and a failover stopped all shedding |
 | [dead-datanode-keeps-machine-in-old-rack](dead-datanode-keeps-machine-in-old-rack.md) | A dead datanode's old rack was taken for its machine's |
 | [declare-lost-beside-a-blank-namenode](declare-lost-beside-a-blank-namenode.md) | `declare-lost` was offered and taken though another namenode had started on an empty folder |
 | [decoding-destroys-a-block-with-unnoticed-rot](decoding-destroys-a-block-with-unnoticed-rot.md) | Decoding destroyed a block of which four fragments had rotted unnoticed |

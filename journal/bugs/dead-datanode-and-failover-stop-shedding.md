@@ -1,11 +1,14 @@
-# A dead datanode and a failover stop all shedding (open)
+# A dead datanode and a failover stopped all shedding
 
-**Showed.** If the coordinator changes between a datanode's death and its being written off, full datanodes go on refusing writes, and no scheduled snapshot is shed. By reading, [the bound on what a user's snapshots keep](snapshots-fill-the-disks-past-a-quota.md) is off then too.
+**Showed.** If the coordinator changed between a datanode's death and its being written off, full datanodes went on refusing writes, and no scheduled snapshot was shed.
 
-**Cause.** [Its room is recorded](one-dead-datanode-stops-all-shedding.md) only when it is written off, and the new coordinator has never heard it. To guess could delete snapshots for no need.
+**Cause.** [Its room was recorded](one-dead-datanode-stops-all-shedding.md) only when it was written off, and the new coordinator had never heard it. To guess could delete snapshots for no need.
 
-**Fix.** Recording each datanode's room whenever it has changed by a few percent has not been tried.
+**Fix.** A datanode's row always has its room. The free bytes are rounded up by a sixteenth, or a quarter of a block, and are written again when they pass that or fall as far. So the row errs towards room, which sheds nothing.
+It counts only once the datanode is written off, as before: a cluster may have been stopped in order to enlarge its disks.
 
-**Test.** [A script](../../bugs/open/dead-datanode-and-failover-stop-shedding).
+**Cost.** About ten commits each time that a disk's free room halves. After such a failover shedding waits for `repair_grace`. The room of a datanode that was last seen before format 7 is still unknown, until it is drained or forgotten.
+
+**Test.** `a_full_datanode_that_dies_with_its_coordinator_does_not_stop_shedding`.
 
 **Found by.** An independent test of the fixes to backups.

@@ -6,7 +6,7 @@
 
 **Fix.** An absent datanode counts with the room that it last reported. That is stored in its row when it is written off, for later coordinators.
 
-**Cost.** A field in format 7. The room is unknown, and nothing is shed, if the coordinator changed between the datanode's death and its being written off, or if it was written off before that format.
+**Cost.** A field in format 7. The room is unknown, and nothing is shed, if it was written off before that format. At first the same held [after a failover](dead-datanode-and-failover-stop-shedding.md).
 
 **Test.** `a_dead_datanode_whose_room_would_not_help_keeps_no_coordinator_from_shedding`.
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_namespace::{Draft, ReadView};
-use pactfs_types::{BlockId, CopyId, NodeName};
+use pactfs_types::{BlockId, CopyId, Format, NodeName};
 
 use crate::bad_copies::BadCopies;
 use crate::census::Census;
@@ -49,6 +49,7 @@ impl Evacuator {
         loop {
             self.context.tick().await;
             self.write_off_overdue().await;
+            self.record_rooms().await;
             let evacuees = self.evacuees();
             cursors.retain(|name, _| evacuees.contains_key(name));
             let due: Vec<_> =
@@ -73,11 +74,30 @@ impl Evacuator {
                 let names: Vec<_> = registry.all().filter(|it| overdue(this, it)).map(|it| it.name).collect();
                 for name in names {
                     tracing::warn!(datanode = %name, "datanode is written off; making its copies again elsewhere");
-                    let last_room = registry.get(name).and_then(Datanode::last_room);
+                    let last_room = registry.get(name).and_then(|it| it.reported_room().or(it.row.last_room));
                     registry.edit_row(draft, name, |row| (row.written_off, row.last_room) = (true, last_room));
                 }
             })
             .await;
+    }
+
+    /// The coordinator that writes a datanode off may never have heard it.
+    async fn record_rooms(self: &Arc<Self>) {
+        let block_bytes = self.context.layout.block_bytes;
+        if self.context.view().format_in_force() < Some(Format(7))
+            || self.rollbacks.may_rows_be_old()
+            || !self.registry.read().all().any(|it| it.has_outdated_room(block_bytes))
+        {
+            return;
+        }
+        let record = move |this: &Self, draft: &mut Draft| {
+            let mut registry = this.registry.write();
+            let outdated = registry.all().filter(|it| it.has_outdated_room(block_bytes));
+            for (name, room) in Vec::from_iter(outdated.map(|it| (it.name, it.gauges.rounded_room(block_bytes)))) {
+                registry.edit_row(draft, name, |row| row.last_room = Some(room));
+            }
+        };
+        _ = self.context.sequence(self, record).await;
     }
 
     fn evacuees(&self) -> BTreeMap<NodeName, EvacuationReason> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use pactfs_types::block_manager::{ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict};
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::history::MARKS_MAX;
-use pactfs_types::{CopyId, Error, Identity, Incarnation, NodeName, Position, Role};
+use pactfs_types::{CopyId, Error, Format, Identity, Incarnation, NodeName, Position, Role};
 use parking_lot::Mutex;
 
 use crate::context::Context;
@@ -243,7 +243,8 @@ impl Reports {
                     inventoried: false,
                     draining,
                     written_off: false,
-                    last_room: None,
+                    last_room: (draft.view().format_in_force() >= Some(Format(7)))
+                        .then(|| gauges.rounded_room(this.context.layout.block_bytes)),
                     has_unlisted,
                 };
                 registry.write_row(draft, name, row);

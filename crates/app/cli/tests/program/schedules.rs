@@ -123,6 +123,15 @@ fn full_datanodes_cost_the_oldest_but_never_the_newest_nor_one_that_somebody_mad
 
 #[test]
 fn a_dead_datanode_whose_room_would_not_help_keeps_no_coordinator_from_shedding() {
+    check_shedding_beside_a_dead_datanode(false);
+}
+
+#[test]
+fn a_full_datanode_that_dies_with_its_coordinator_does_not_stop_shedding() {
+    check_shedding_beside_a_dead_datanode(true);
+}
+
+fn check_shedding_beside_a_dead_datanode(dies_with_coordinator: bool) {
     let shape = ClusterShape { datanodes: 3, layout: Layout { copies: 2, ..small().layout }, ..small() };
     let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else { return };
     cluster.sh(
@@ -143,7 +152,12 @@ fn a_dead_datanode_whose_room_would_not_help_keeps_no_coordinator_from_shedding(
         fill("3");
         cluster.json("df")["datanodes"][2]["free_bytes"].as_u64().unwrap() < 1 << 20
     });
-    cluster.kill("dn3").unwrap();
+    if dies_with_coordinator {
+        cluster.sh("pactfs admin wait-safe; sleep 2; for name in nn{1,2,3} dn3; do pactfs cluster kill --dir cluster $name; done
+            for name in nn{1,2,3}; do pactfs cluster start --dir cluster $name; done");
+    } else {
+        cluster.kill("dn3").unwrap();
+    }
     eventually("it is written off", || !cluster.sh("pactfs blocks /file").contains("dn3"));
     cluster.sh("pactfs admin wait-safe; pactfs rm /file");
     make_once(cluster, "second");

@@ -27,7 +27,7 @@ pub struct DatanodeRow {
     /// Copies have at some time left the rows without being deleted. So it may hold one of any block, if only on a disk
     /// that is not mounted, which no drain would empty.
     pub has_unlisted: bool,
-    /// What it last said before it was written off, for coordinators that never hear from it.
+    /// What it last said, for coordinators that never hear from it. Until it is written off the free room is rounded up.
     #[serde(with = "pactfs_types::format::Since::<7>")]
     pub last_room: Option<DiskRoom>,
 }
@@ -97,6 +97,19 @@ impl Gauges {
         (stored_bytes as f64 * (self.uncompressed_bytes as f64 / self.used_bytes.max(1) as f64).max(1.0)) as u64
     }
 
+    /// For the row. It errs towards more free room, so that no snapshot is shed for its sake.
+    pub fn rounded_room(self, block_bytes: u32) -> DiskRoom {
+        DiskRoom {
+            used_bytes: self.used_bytes,
+            free_bytes: self.free_bytes.saturating_add(self.slack_bytes(block_bytes)),
+        }
+    }
+
+    /// How far the free room may move either way before the row is written again.
+    fn slack_bytes(self, block_bytes: u32) -> u64 {
+        (self.free_bytes / 16).max(u64::from(block_bytes) / 4)
+    }
+
     pub fn capacity_bytes(self) -> f64 {
         (self.used_bytes as f64 + self.free_bytes as f64).max(1.0)
     }
@@ -134,10 +147,22 @@ impl Datanode {
         self.presence != Presence::Down
     }
 
-    /// `None` if no coordinator is known to have heard it.
-    pub fn last_room(&self) -> Option<DiskRoom> {
+    /// `None` if this coordinator has not heard it.
+    pub fn reported_room(&self) -> Option<DiskRoom> {
         let room = |Gauges { used_bytes, free_bytes, .. }| DiskRoom { used_bytes, free_bytes };
-        Some(room(self.gauges)).filter(|&it| it != room(Gauges::UNKNOWN)).or(self.row.last_room)
+        Some(room(self.gauges)).filter(|&it| it != room(Gauges::UNKNOWN))
+    }
+
+    /// The row counts only after the grace, since a cluster may have been stopped in order to give it more room.
+    pub fn last_room(&self) -> Option<DiskRoom> {
+        self.reported_room().or(self.row.last_room.filter(|_| self.row.written_off))
+    }
+
+    /// Whether its row says less than it has free, or much more.
+    pub fn has_outdated_room(&self, block_bytes: u32) -> bool {
+        let (free_bytes, recorded) = (self.gauges.free_bytes, self.row.last_room);
+        let close = free_bytes..=free_bytes.saturating_add(2 * self.gauges.slack_bytes(block_bytes));
+        self.presence == Presence::Reporting && recorded.is_none_or(|it| !close.contains(&it.free_bytes))
     }
 
     pub fn sickness(&self) -> Option<Sickness> {
