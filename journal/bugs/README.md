@@ -6,7 +6,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 |---|---|
 | [abandoned-lease-requests-hold-the-coordinator](abandoned-lease-requests-hold-the-coordinator.md) | Requests for a lease kept the coordinator busy long after their sender had gone |
 | [abandoned-restore-locks-out-a-good-key](abandoned-restore-locks-out-a-good-key.md) | A restore that was given up locked out a good key |
-| [absent-datanode-lets-snapshots-fill-the-disks](absent-datanode-lets-snapshots-fill-the-disks.md) | An absent datanode lifts the bound on a user's snapshots (open) |
+| [absent-datanode-lets-snapshots-fill-the-disks](absent-datanode-lets-snapshots-fill-the-disks.md) | An absent datanode lifted the bound on a user's snapshots |
 | [accepted-link-hides-later-change](accepted-link-hides-later-change.md) | A job stayed up to date after a change behind a link that `job resume --accept` had named |
 | [account-passes-on-with-files](account-passes-on-with-files.md) | An account passed on with the files that it had left elsewhere |
 | [account-passes-on-with-keys](account-passes-on-with-keys.md) | An account passed on with its keys |

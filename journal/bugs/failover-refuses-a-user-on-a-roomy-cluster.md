@@ -6,7 +6,7 @@
 
 **Fix.** It uses their last known room, as shedding does, and stops nobody while that is unknown.
 
-**Cost.** The bound is off [whenever shedding is](dead-datanode-and-failover-stop-shedding.md).
+**Cost.** That [let a user fill the rest](absent-datanode-lets-snapshots-fill-the-disks.md), so such a user now waits.
 
 **Test.** `a_user_is_not_stopped_for_his_snapshots_while_the_datanodes_that_have_room_are_away`.
 

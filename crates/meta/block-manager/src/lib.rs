@@ -420,6 +420,16 @@ impl BlockManager {
         Some((space, has_room))
     }
 
+    /// The space of the datanodes that report, and the free bytes that others may soon bring back: any number, if one's room
+    /// is not known. `None` while a new coordinator has yet to hear some datanode, or to find it silent.
+    pub fn space_and_room_to_return(&self) -> Option<(pactfs_types::block_manager::Space, u64)> {
+        let registry = self.registry.read();
+        registry.require_all_heard().ok()?;
+        let away = registry.all().filter(|it| !it.is_live() && !it.row.draining && !it.row.written_off);
+        let free_bytes = away.map(|it| it.last_room().map_or(u64::MAX, |room| room.free_bytes));
+        Some((self.admin.space_in(&registry), free_bytes.fold(0, u64::saturating_add)))
+    }
+
     /// The disk that each block's pieces take, at least. It asks the datanodes, which takes a few heartbeats.
     pub async fn disk_bytes(&self, blocks: Vec<BlockId>) -> BTreeMap<BlockId, u64> {
         self.measurer.measure(blocks).await

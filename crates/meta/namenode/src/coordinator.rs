@@ -26,7 +26,7 @@ use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
-use crate::quotas::Overdrafts;
+use crate::quotas::{Hoard, Overdrafts};
 use crate::revocations::StoredRevocations;
 use crate::sessions::Sessions;
 use crate::turns::Turns;
@@ -45,7 +45,7 @@ pub(crate) struct Coordinator {
     pub revocations: Arc<StoredRevocations>,
     pub overdrafts: parking_lot::RwLock<Overdrafts>,
     /// By user, what their own pins keep of their removed files, if that is much beside the room that is left.
-    pub hoards: parking_lot::RwLock<BTreeMap<String, u64>>,
+    pub hoards: parking_lot::RwLock<BTreeMap<String, Hoard>>,
     pub auditor: Auditor,
     pub sessions: Sessions,
     pub allowances: Allowances,

@@ -10,6 +10,7 @@
 //!
 //! A quota does not count what a user's snapshots and open transactions keep of their removed files. That is bounded once it matters: a
 //! user gets no tickets while it is more than their quota, and more than half of the room that the datanodes have left.
+//! Only live ones can be filled, so only they count. While others may soon bring enough room back, the user waits and is not refused.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,14 @@ fn limits_of(view: ReadView<'_>, user: &User) -> impl Iterator<Item = (u64, Stri
         let most = limits.iter().fold(0u64, |sum, (most, _)| sum.saturating_add(*most));
         (most, Vec::from_iter(limits.iter().map(|(_, subject)| subject.to_string())).join(" and "))
     })
+}
+
+/// What a user's own pins keep of their removed files, where that is much beside the room that is left.
+#[derive(Clone, Copy)]
+pub(crate) struct Hoard {
+    pub bytes: u64,
+    /// Whether it may not be much once the datanodes that are away have returned.
+    pub may_fit: bool,
 }
 
 /// For a user of whose removed files pins keep `hoarded_bytes`, which the datanodes can ill afford.

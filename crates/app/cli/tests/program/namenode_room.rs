@@ -95,6 +95,36 @@ fn snapshots_do_not_let_a_user_fill_the_datanodes_while_one_is_dead() {
     check_hoarding(4, &["dn4"]);
 }
 
+#[test]
+fn snapshots_do_not_let_a_user_fill_the_datanodes_while_a_larger_one_is_away() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(ClusterShape { datanodes: 4, ..small() }))
+    else {
+        return;
+    };
+    cluster.sh(
+        "for disk in cluster/dn{1,2,3,4}; do mkdir -p $disk; mount -t tmpfs -o size=160m,mode=700 small $disk; done
+        mount -o remount,size=2g cluster/dn4",
+    );
+    cluster.up().unwrap();
+    cluster.add_user("bob", "lab");
+    cluster.sh("pactfs quota set --user bob --bytes 16MiB; head -c 8M /dev/urandom > piece; export PACTFS_CLUSTER=$PWD/bob.toml
+        for n in {1..9}; do pactfs put piece /file; pactfs snapshot create kept-$n; pactfs rm /file; done");
+    let write = || cluster.try_sh("echo more | pactfs --cluster bob.toml put - /small --timeout 2s");
+    let await_stop = |words| eventually(words, || write().stderr.contains(words));
+    // Wherever the copies went, the small ones are left with little room.
+    cluster.sh("pactfs admin wait-safe; for disk in cluster/dn{1,2,3}; do
+        fallocate -l $(($(df --output=avail -B1 $disk | tail -1) - 80 * 2**20)) $disk/filler || true; done");
+    cluster.kill("dn4").unwrap();
+    await_stop("the snapshots or open transactions of bob keep");
+    cluster.start("dn4").unwrap();
+    eventually("he may go on", || write().code == Some(0));
+
+    cluster.sh("pactfs cluster down --dir cluster
+        for name in arb{1,2} nn{1,2,3} dn{1,2,3}; do pactfs cluster start --dir cluster $name; done");
+    await_stop("that bob has removed or overwritten");
+    cluster.sh("pactfs put piece /anothers; pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2,3,4}");
+}
+
 fn check_hoarding(datanodes: u32, dead: &[&str]) {
     let shape = ClusterShape { datanodes, ..small() };
     let Some(SmallDisks(cluster)) = &SmallDisks::around(|| Cluster::stopped(shape)) else {

@@ -3,7 +3,7 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::quota::QuotaSubject;
-use pactfs_types::{Error, Identity, Position, TxnId};
+use pactfs_types::{Identity, Position, TxnId};
 
 use crate::coordinator::Coordinator;
 use crate::quotas::{check_hoard, check_uncommitted};
@@ -23,14 +23,21 @@ impl Coordinator {
     }
 
     /// `stored_bytes` is the client's own word.
-    pub(super) fn check_overdraft(&self, peer: &Identity, txn: TxnId, stored_bytes: u64) -> Result<(), Error> {
+    pub(super) fn check_overdraft(&self, peer: &Identity, txn: TxnId, stored_bytes: u64) -> Result<(), Refusal> {
         let Some(session) = self.sessions.get_own(txn.session, peer)? else { return Ok(()) };
         let reported = self.overdrafts.read().check(txn);
         let (view, user) = (ReadView::newest(&self.store), &session.user);
-        let hoarded_bytes = self.hoards.read().get(&user.name).copied();
-        let checked = reported
-            .and_then(|()| check_uncommitted(view, user, stored_bytes))
-            .and_then(|()| hoarded_bytes.map_or(Ok(()), |bytes| check_hoard(view, user, bytes)));
-        checked.inspect_err(|refusal| self.auditor.note_refusal(peer, Some(&session.user), None, refusal))
+        let mut checked = reported.and_then(|()| check_uncommitted(view, user, stored_bytes));
+        if let Some(hoard) = self.hoards.read().get(&user.name).filter(|_| checked.is_ok()) {
+            checked = check_hoard(view, user, hoard.bytes);
+            if checked.is_err() && hoard.may_fit {
+                return Err(Refusal::Busy(format!(
+                    "datanodes are down, and the rest have too little room beside the {} bytes that the snapshots or open \
+                     transactions of {} keep; start them, or delete or end those",
+                    hoard.bytes, user.name
+                )));
+            }
+        }
+        Ok(checked.inspect_err(|refusal| self.auditor.note_refusal(peer, Some(&session.user), None, refusal))?)
     }
 }

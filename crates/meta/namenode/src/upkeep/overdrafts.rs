@@ -1,5 +1,6 @@
 //! The periodic review of what open transactions have stored, and of what pins keep, against their users' [quotas](crate::quotas).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use futures::future::join_all;
 use pactfs_namespace::{ReadView, hoarded_bytes};
 
 use crate::coordinator::Coordinator;
+use crate::quotas::Hoard;
 use crate::sessions::OpenTxn;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -18,26 +20,38 @@ const PAUSE_PER_COUNT: u32 = 10;
 
 impl Coordinator {
     pub(super) async fn review_hoards_forever(self: Arc<Self>) {
+        let (mut counted, mut count_due) = (BTreeMap::new(), self.host.now());
         loop {
-            let (began, mut hoards) = (self.host.now(), Default::default());
-            if let Some(much_bytes) = self.half_the_room_if_more_is_pinned() {
+            let began = self.host.now();
+            if began >= count_due && self.hoard_bounds().is_some() {
                 let pin_of =
                     |open: Arc<OpenTxn>| (open.session.user.name.clone(), open.snapshot.lock().pin.snapshot.clone());
                 let (store, open) =
                     (self.store.clone(), self.sessions.transactions().into_iter().map(pin_of).collect());
-                hoards = self.host.blocking(move || hoarded_bytes(&store, open)).await;
-                hoards.retain(|_, bytes| *bytes > much_bytes);
+                counted = self.host.blocking(move || hoarded_bytes(&store, open)).await;
+                count_due = self.host.now() + (self.host.now() - began) * PAUSE_PER_COUNT;
+            }
+            let mut hoards = BTreeMap::new();
+            if let Some([much_now, much_later]) = self.hoard_bounds() {
+                let large = counted.iter().filter(|(_, bytes)| **bytes > much_now);
+                hoards
+                    .extend(large.map(|(user, &bytes)| (user.clone(), Hoard { bytes, may_fit: bytes <= much_later })));
+            } else {
+                counted.clear();
             }
             *self.hoards.write() = hoards;
-            self.host.sleep(HOARDS_LOOK_GAP.max((self.host.now() - began) * PAUSE_PER_COUNT)).await;
+            self.host.sleep(HOARDS_LOOK_GAP).await;
         }
     }
 
-    /// In bytes of files. A datanode that is away may bring its room back, so nobody is stopped while that is unknown.
-    fn half_the_room_if_more_is_pinned(&self) -> Option<u64> {
-        let (space, _) = self.block_manager.space_with_absent()?;
+    /// Half of the datanodes' room, in bytes of files: as it is, and as it may be once those that are away have returned.
+    /// `None` unless more than the first is pinned.
+    fn hoard_bounds(&self) -> Option<[u64; 2]> {
+        let (space, returning_bytes) = self.block_manager.space_and_room_to_return()?;
         let room_bytes = space.free_bytes.saturating_add(space.awaiting_reclaim_bytes);
-        Some(room_bytes / 2 / u64::from(self.config.layout.copies)).filter(|&half| space.pinned_bytes > half)
+        let half = |bytes: u64| bytes / 2 / u64::from(self.config.layout.copies);
+        (space.pinned_bytes > half(room_bytes))
+            .then(|| [room_bytes, room_bytes.saturating_add(returning_bytes)].map(half))
     }
 
     pub(super) async fn review_overdrafts_forever(self: Arc<Self>) {
