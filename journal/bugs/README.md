@@ -160,6 +160,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copies-of-a-block-can-differ](copies-of-a-block-can-differ.md) | A user could commit a block whose copies held different bytes |
 | [copies-split-hard-linked-fifos-and-links](copies-split-hard-linked-fifos-and-links.md) | Copies split hard-linked FIFOs and symbolic links |
 | [copy-from-snapshot-changes-coding-and-copies](copy-from-snapshot-changes-coding-and-copies.md) | `cp --at` took coding and more copies from the folder that it came back to |
+| [copy-from-snapshot-misses-another-folders-copies](copy-from-snapshot-misses-another-folders-copies.md) | `cp --at` into another folder did not get that folder's copies |
 | [copy-from-snapshot-remakes-parents-with-fewer-copies](copy-from-snapshot-remakes-parents-with-fewer-copies.md) | `cp --at -r` made missing parents without their copies and coding |
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |

@@ -123,7 +123,7 @@ pub async fn revive_tree(
     let floor = given_since(client, &source.files, to).await?;
     let parents = parents_as_they_were(&source.files, to, &user, floor).await?;
     let staging = StagedTree::claim(client, to, DraftKind::Snapshot, &parents, &user).await?;
-    let floor = floor_in(&client.stat(&staging.parent).await?, &source.files, from).await?;
+    let floor = floor_in(client, &staging.parent, &source.files, from).await?;
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone(), floor };
     let inbound = StoredDestination {
         client: client.clone(),
@@ -167,11 +167,11 @@ async fn parents_as_they_were(
 /// The same for anything but a folder. It may replace a file. A link at `from` is followed, unless `original` is one.
 pub async fn revive_file(client: &Client, snapshot: String, from: FsPath, to: &FsPath, original: Stat) -> Result<()> {
     let (recursive, past, user) = (original.kind == Kind::Symlink, client.at(&snapshot), client.whoami().await?);
-    let folder = client.stat(&to.parent().unwrap_or_else(FsPath::root)).await?;
-    let mut floor = floor_in(&folder, &past, &from).await?;
+    let parent = to.parent().unwrap_or_else(FsPath::root);
+    let mut floor = floor_in(client, &parent, &past, &from).await?;
     if let Some(replaced) = if_seen(client.lstat(to).await)? {
         // The name may have been given its folder's number since.
-        floor.copies = floor.copies.max(replaced.copies.min(folder.copies));
+        floor.copies = floor.copies.max(replaced.copies.min(client.stat(&parent).await?.copies));
     }
     let stamp = stamp_with_storage(&user, &facts(original), floor);
     client

@@ -1,9 +1,9 @@
 //! The number of copies and the coding that something from a snapshot gets.
 //!
-//! It keeps its own, raised to a *floor*: what its new folder asks for beyond what its old one did. If it asked for less
-//! than its old folder, that was chosen.
+//! It keeps its own, raised to a *floor*: what its new folder asks for beyond what it had declined. By asking for less, it
+//! declined what its own folder and the cluster asked for, but not what any other folder has been given.
 
-use pactfs_client::Files;
+use pactfs_client::{Client, Files};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{ErrorKind, FsPath, Result};
@@ -38,15 +38,24 @@ pub async fn given_since(now: &Files, past: &Files, path: &FsPath) -> Result<Sto
     Ok(Storage::default())
 }
 
-/// The floor for a copy of `from`, in the snapshot `past`, that is made in `folder`.
-pub async fn floor_in(folder: &Stat, past: &Files, from: &FsPath) -> Result<Storage> {
+/// The floor for a copy of `from`, in the snapshot `past`, that is made in the folder `into`.
+pub async fn floor_in(client: &Client, into: &FsPath, past: &Files, from: &FsPath) -> Result<Storage> {
+    let folder = client.stat(into).await?;
     // If that is a link, the original's folder is another.
     let is_link = past.lstat(from).await?.kind == Kind::Symlink;
     let old_folder = match from.clone().without_final_slash().parent().filter(|_| !is_link) {
         Some(path) => if_seen(past.stat(&path).await)?,
         None => None,
     };
-    Ok(Storage::of(folder).beyond(old_folder.as_ref().map(Storage::of).unwrap_or_default()))
+    let Some(old_folder) = old_folder else { return Ok(Storage::of(&folder)) };
+    // The folder may have been renamed since, or made again.
+    let is_same = folder.inode == old_folder.inode
+        || if_seen(past.stat(into).await)?.is_some_and(|it| it.inode == old_folder.inode);
+    let declined = match is_same {
+        true => Storage::of(&old_folder),
+        false => Storage { copies: old_folder.copies.min(client.layout().await?.copies), coding: Coding::None },
+    };
+    Ok(Storage::of(&folder).beyond(declined))
 }
 
 /// `None` if there is no such name, or none that the user may see.

@@ -593,6 +593,19 @@ fn what_comes_back_under_its_old_name_has_its_old_copies_and_coding() {
 }
 
 #[test]
+fn what_comes_back_into_another_folder_gets_what_that_folder_was_given() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs mkdir -p /{old,safe,plain}
+        for it in /old /safe; do pactfs set-copies 4 $it; pactfs set-coding 8+4 $it; done
+        pactfs mkdir /old/tree; pactfs set-copies 2 /old/tree; pactfs set-coding none /old/tree
+        echo x | pactfs put - /old/tree/f; echo x | pactfs put --copies 2 - /old/f; pactfs snapshot create monday
+        pactfs mv /old /renamed; pactfs cp --at monday /old/f /safe/f
+        for it in safe plain renamed; do pactfs cp --at monday -r /old/tree /$it/back; done");
+    assert_eq!(storage_of(&cluster, &["/safe/back", "/safe/back/f", "/safe/f"]), "4/8+4 4/8+4 4/8+4");
+    assert_eq!(storage_of(&cluster, &["/plain/back/f", "/renamed/back/f"]), "2/none 2/none");
+}
+
+#[test]
 fn an_import_takes_nothing_from_the_draft_of_a_copy_from_a_snapshot() {
     let cluster = Cluster::new();
     cluster.add_user("ada", "lab");
