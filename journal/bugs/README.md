@@ -237,6 +237,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
 | [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
+| [export-fails-on-a-top-that-it-has-closed](export-fails-on-a-top-that-it-has-closed.md) | An export failed on a top that it had closed itself |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
@@ -401,6 +402,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
+| [killed-export-stops-other-users-exports](killed-export-stops-other-users-exports.md) | A killed export stopped other users' exports |
 | [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that runs under `timeout` can write on for a moment, over its retry (open) |
 | [killed-step-with-a-clean-environment-writes-on](killed-step-with-a-clean-environment-writes-on.md) | A killed step's process with no environment ran on |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |

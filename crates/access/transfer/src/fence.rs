@@ -6,21 +6,26 @@
 //!
 //! One token in the top covers all. If the top is closed to us, a first pass changes nothing, and puts tokens where they
 //! will be needed. The next pass takes a new snapshot.
+//!
+//! A token in a top says where its export has its turn. If we have a turn there too, that export has ended, and its token
+//! may be passed over. Of any other, nobody can tell whether it was killed or is paused.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io::{Read, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::fs::{self, Mode, OFlags, Timespec, Timestamps};
+use rustix::fs::{self, AtFlags, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use crate::drafts::{close_draft, create_draft, draft_name, remove_draft};
-use crate::local::LocalTree;
+use crate::drafts::{PRIVATE, close_draft, create_draft, draft_name, remove_draft};
+use crate::local::{CAUTIOUS, LocalTree};
 use crate::tree::split;
+use crate::turn::place_of_turns;
 
 /// It is a draft's name, so an export removes those below its top as it does other leftovers.
 const TOKEN_NAME: &str = ".pactfs-draft-0000000000000000";
@@ -83,7 +88,8 @@ impl Fence {
             let opened = self.tree.open_folder(path)?;
             let is_ours = fs::fstat(&opened)?.st_uid == rustix::process::geteuid().as_raw();
             if (is_ours || path == folder)
-                && let Some(token) = unless_denied(keeping_attributes(&opened, || TokenId::plant(&opened)))?
+                && let Some(token) =
+                    unless_denied(keeping_attributes(&opened, || TokenId::plant(&opened, path.is_empty())))?
             {
                 state.tokens.insert(path.to_owned(), token);
                 state.has_grown = true;
@@ -93,14 +99,16 @@ impl Fence {
         Ok(())
     }
 
-    pub fn is_own_token(&self, folder: &str, name: &str) -> bool {
-        name == TOKEN_NAME && self.state.lock().tokens.contains_key(folder)
+    /// Whether it is a token of ours, or one in the top that we could not replace, and need not.
+    pub fn may_stay(&self, folder: &str, name: &str) -> bool {
+        let has_ended = || folder.is_empty() && self.tree.open_folder("").is_ok_and(|top| has_ended(&top));
+        name == TOKEN_NAME && (self.state.lock().tokens.contains_key(folder) || has_ended())
     }
 
     /// Fails if the folder's token has gone.
     pub fn check(&self, folder: &str) -> Result<()> {
         let Some((path, token)) = self.state.lock().covering(folder) else { return Ok(()) };
-        ensure!(TokenId::of(&self.tree.open_folder(path)?, TOKEN_NAME)? == Some(token), TAKEN_OVER);
+        ensure!(TokenId::of(&self.tree.reach_folder(path)?, TOKEN_NAME)? == Some(token), TAKEN_OVER);
         Ok(())
     }
 
@@ -114,14 +122,15 @@ impl Fence {
     /// Fails if it has not stood until now.
     pub fn lower(&self) -> Result<()> {
         let remove = |path: &String| {
-            let folder = self.check(path).and_then(|()| self.tree.open_folder(path))?;
-            keeping_attributes(&folder, || remove_draft(&folder, TOKEN_NAME))
+            // By now it has its original's mode, which may keep us out.
+            let folder = self.tree.reach_folder(path)?;
+            keeping_attributes(&folder, || self.check(path).and_then(|()| remove_draft(&folder, TOKEN_NAME)))
         };
         let paths = Vec::from_iter(self.state.lock().tokens.keys().cloned());
         Vec::from_iter(paths.iter().map(remove)).into_iter().collect()
     }
 
-    /// Removes the token of a folder above the top. Nobody can tell a killed export from a paused one.
+    /// Removes the token of a folder above the top.
     fn stop_export_to(&self, above: &Path) -> Result<()> {
         let token = above.join(TOKEN_NAME);
         // NFS answers a `stat` from its cache, so the removal is always tried.
@@ -131,7 +140,8 @@ impl Fence {
         }
         let Ok(theirs) = token.symlink_metadata() else { return Ok(()) };
         if let Ok(folder) = File::open(above).map(OwnedFd::from)
-            && unless_denied(keeping_attributes(&folder, || remove_draft(&folder, TOKEN_NAME)))?.is_some()
+            && (unless_denied(keeping_attributes(&folder, || remove_draft(&folder, TOKEN_NAME)))?.is_some()
+                || has_ended(&folder))
         {
             return Ok(());
         }
@@ -149,24 +159,39 @@ impl Fence {
     }
 }
 
+/// Whether the token in this folder, which is our top or above it, is of an export that would have kept us from our turn.
+fn has_ended(folder: &OwnedFd) -> bool {
+    let read = |place: String| {
+        let (token, mut said) = (File::from(fs::openat(folder, TOKEN_NAME, CAUTIOUS, Mode::empty())?), String::new());
+        token.take(place.len() as u64 + 1).read_to_string(&mut said)?;
+        anyhow::Ok(said == place)
+    };
+    place_of_turns(folder).and_then(read).unwrap_or(false)
+}
+
 /// A folder's path, and then those above it as far as the top.
 fn upwards(folder: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(folder), |path| (!path.is_empty()).then(|| split(path).0))
 }
 
 impl TokenId {
-    fn plant(folder: &OwnedFd) -> Result<Self> {
-        close_draft(create_draft(folder, TOKEN_NAME)?)?;
+    fn plant(folder: &OwnedFd, is_top: bool) -> Result<Self> {
+        let mut file = create_draft(folder, TOKEN_NAME)?;
+        // It fences as well if it is empty or private, as on a full disk.
+        if is_top && let Ok(place) = place_of_turns(folder) {
+            _ = file.write_all(place.as_bytes());
+            _ = fs::fchmod(&file, PRIVATE | Mode::RGRP | Mode::ROTH);
+        }
+        _ = close_draft(file);
         let draft = draft_name(TOKEN_NAME);
         let token = Self::of(folder, &draft)?.context(TAKEN_OVER)?;
         fs::renameat(folder, &draft, folder, TOKEN_NAME).inspect_err(|_| _ = remove_draft(folder, &draft))?;
         Ok(token)
     }
 
-    /// It opens the file, since NFS answers a `stat` from its cache. Another user's token is closed to us.
+    /// It opens the file, since NFS answers a `stat` from its cache. Another user's token may be closed to us.
     fn of(folder: &OwnedFd, name: &str) -> Result<Option<Self>> {
-        let about = match fs::openat(folder, name, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
-        {
+        let about = match fs::openat(folder, name, CAUTIOUS, Mode::empty()) {
             Err(Errno::NOENT | Errno::ACCESS | Errno::STALE) => return Ok(None),
             opened => File::from(opened?).metadata()?,
         };
@@ -178,16 +203,18 @@ impl TokenId {
 fn keeping_attributes<T>(folder: &impl AsFd, change: impl FnOnce() -> Result<T>) -> Result<T> {
     let before = fs::fstat(folder)?;
     let mode = Mode::from_raw_mode(before.st_mode);
-    let is_opened = !mode.contains(Mode::RWXU) && fs::fchmod(folder, mode | Mode::RWXU).is_ok();
+    // The descriptor may be one of `O_PATH`.
+    let itself = format!("/proc/self/fd/{}", folder.as_fd().as_raw_fd());
+    let is_opened = !mode.contains(Mode::RWXU) && fs::chmod(&itself, mode | Mode::RWXU).is_ok();
     let changed = change();
     if is_opened {
-        fs::fchmod(folder, mode)?;
+        fs::chmod(&itself, mode)?;
     }
     let times = Timestamps {
         last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
         last_modification: Timespec { tv_sec: before.st_mtime, tv_nsec: before.st_mtime_nsec as i64 },
     };
-    unless_denied(fs::futimens(folder, &times).map_err(Into::into))?;
+    unless_denied(fs::utimensat(fs::CWD, &itself, &times, AtFlags::empty()).map_err(Into::into))?;
     changed
 }
 

@@ -18,7 +18,7 @@ use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
 use crate::tree::{SourceTree, TreeFolder, join, split};
 
-const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
+pub const CAUTIOUS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC).union(OFlags::NONBLOCK);
 
 #[derive(Clone)]
 pub struct LocalTree {
@@ -59,6 +59,14 @@ impl LocalTree {
         let enter = |folder: &dyn AsFd, name| openat(folder, name, CAUTIOUS | OFlags::DIRECTORY, Mode::empty());
         let mut names = path.split('/').filter(|name| !name.is_empty());
         let folder = enter(&self.top, ".").and_then(|top| names.try_fold(top, |folder, name| enter(&folder, name)));
+        folder.with_context(|| format!("cannot open {}", self.shown(path)))
+    }
+
+    /// The same by `O_PATH`, which needs no right to the folder itself.
+    pub fn reach_folder(&self, path: &str) -> Result<OwnedFd> {
+        let flags = CAUTIOUS | OFlags::DIRECTORY | OFlags::PATH;
+        let mut names = path.split('/').filter(|name| !name.is_empty());
+        let folder = names.try_fold(self.top.try_clone()?.into(), |it, name| openat(it, name, flags, Mode::empty()));
         folder.with_context(|| format!("cannot open {}", self.shown(path)))
     }
 

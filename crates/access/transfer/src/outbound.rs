@@ -89,7 +89,7 @@ impl DestinationTree for LocalDestination {
     }
 
     async fn perform(&self, folder: &Seen, mut tasks: Vec<NameChange>) -> Result<()> {
-        tasks.retain(|task| !self.fence.is_own_token(&folder.path, &task.name));
+        tasks.retain(|task| !self.fence.may_stay(&folder.path, &task.name));
         // The file may be in a folder that is left for the next pass.
         tasks.retain(|task| !(matches!(task.deed, Deed::Link(..)) && self.fence.has_grown()));
         self.has_met_another.fetch_or(tasks.iter().any(|task| matches!(task.deed, Deed::Remove)), Ordering::Relaxed);

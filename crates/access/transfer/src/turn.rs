@@ -5,6 +5,7 @@
 //! and are [fenced](crate::fence) instead.
 
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,13 @@ impl ExportTurn {
         }
         Ok(!has_anothers(&self.top, Mark::IsTop)? && !has_anothers(&self.top, Mark::IsAboveTop)?)
     }
+}
+
+/// Text that is the same for two processes only if each sees the other's marks on this folder.
+pub fn place_of_turns(folder: &OwnedFd) -> Result<String> {
+    let (boot, about) = (std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?, rustix::fs::fstat(folder)?);
+    ensure!(!boot.trim().is_empty(), "this machine does not tell one boot from another");
+    Ok(format!("{} {} {}\n", boot.trim(), about.st_dev, about.st_ino))
 }
 
 fn has_anothers(folder: &File, mark: Mark) -> nix::Result<bool> {

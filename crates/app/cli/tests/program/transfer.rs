@@ -554,6 +554,36 @@ fn an_export_stops_one_above_it_whose_top_is_read_only_and_fails_if_it_cannot() 
     }
 }
 
+#[test]
+fn an_export_may_close_its_top_to_itself() {
+    let (cluster, plain) = (Cluster::new(), unprivileged());
+    for mode in ["111", "311", "600", "0"] {
+        let left = cluster.sh(&format!(
+            "echo x | pactfs put - /tree/f; pactfs chmod {mode} /tree; {plain} pactfs export /tree copy{mode} >&2
+            stat -c %a copy{mode}; chmod 700 copy{mode}; ls -A copy{mode}"
+        ));
+        assert_eq!(left, format!("{mode}\nf\n"));
+    }
+}
+
+#[test]
+fn another_users_export_that_was_killed_on_this_machine_stops_none() {
+    if !rustix::process::geteuid().is_root() {
+        return crate::support::skip("giving a folder away needs root");
+    }
+    let cluster = cluster();
+    // The right to read everything stands in for a client file and a program of that account's own.
+    let plain = "setpriv --reuid=daemon --inh-caps=+dac_read_search --ambient-caps=+dac_read_search";
+    let killed = midway(&cluster, "write", "kill -9 $(cat pid)");
+    let printed = cluster.sh(&format!(
+        "pactfs put large /tree/a/f; if (echo $BASHPID > pid; {killed} exec pactfs export /tree copy); then exit 1; fi
+        stat -c %a copy/.pactfs*; chown daemon copy/a; chmod 755 copy
+        echo below | pactfs put - /tree/a/f; {plain} pactfs export /tree/a copy/a >&2; cat copy/a/f
+        echo all | pactfs put - /tree/a/f; {plain} pactfs export /tree copy >&2; cat copy/a/f; ls -A copy/a"
+    ));
+    assert_eq!(printed, "644\nbelow\nall\nf\n");
+}
+
 fn storage_of(cluster: &Cluster, paths: &[&str]) -> String {
     let one = |path| {
         let stat = cluster.json(&format!("stat {path}"));
