@@ -19,6 +19,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [admin-writes-follow-users-link](admin-writes-follow-users-link.md) | A user's link led an administrator to overwrite, remove or copy another's files |
 | [administration-leaves-no-audit-line](administration-leaves-no-audit-line.md) | Some of an administrator's changes left no line in the audit log |
 | [administrator-cannot-cancel-without-scheduler](administrator-cannot-cancel-without-scheduler.md) | An administrator could not cancel a user's job while no scheduler ran |
+| [administrators-quota-jams-a-restore](administrators-quota-jams-a-restore.md) | The administrator's quota kept a restore from finishing |
 | [afresh-never-ends-beside-the-backup-service](afresh-never-ends-beside-the-backup-service.md) | `create --afresh` never ended beside the service |
 | [afresh-reuses-damaged-packs-of-a-killed-afresh](afresh-reuses-damaged-packs-of-a-killed-afresh.md) | `backup create --afresh` built on the damaged packs of a killed run |
 | [afresh-waits-for-ever-on-an-unreadable-manifest](afresh-waits-for-ever-on-an-unreadable-manifest.md) | `create --afresh` waited for ever on an unreadable manifest |

@@ -53,7 +53,7 @@ impl Draft {
             }
         }
         // A scheduler must be able to seal and retire any job. It makes one as its clerk, who is not exempt.
-        if !transaction.user().is_node() {
+        if !transaction.user().is_node() && !transaction.is_beyond_limits {
             self.check_quotas(&charges)?;
         }
         // These count too, but must not stop a task that removes files for a user who has too many.

@@ -37,7 +37,9 @@ impl Draft {
             changes.deleted.extend(self.view().get::<NamedSnapshot>(key));
         }
         let most = if transaction.user().superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
-        if add(self.counters.named_pins, changes.growth()) > most.max(self.counters.named_pins) {
+        if !transaction.is_beyond_limits
+            && add(self.counters.named_pins, changes.growth()) > most.max(self.counters.named_pins)
+        {
             return Err(Error::no_space(format!("there are {most} named snapshots already; delete some")));
         }
         Ok(changes)

@@ -248,3 +248,21 @@ fn a_revocation_in_a_restore_that_is_given_up_is_listed_and_a_new_key_works() {
     eventually("it is listed", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));
     cluster.sh("pactfs user add ada --out ada.toml; pactfs --cluster ada.toml cat /reads > /dev/null");
 }
+
+#[test]
+fn no_quota_keeps_a_restore_from_finishing_or_a_rollback_from_being_accepted() {
+    let cluster = with_genome();
+    cluster.sh("pactfs quota set --user admin --files 1; pactfs admin backup monday");
+    lose_namenodes(&cluster, "old");
+    cluster.sh(&format!("{RESTORE} monday; {RESTORE} --finish"));
+    cluster.try_sh("pactfs mkdir /more").failed(1, "quota exceeded");
+
+    cluster.down().unwrap();
+    cluster.sh("mkdir backup; cp -a cluster/nn? backup");
+    cluster.up().unwrap();
+    cluster.sh("echo later | pactfs append /genome-of-a-patient; pactfs cluster down --dir cluster
+        rm -r cluster/nn?; mv backup/nn? cluster");
+    crate::rollbacks::up_and_accept(&cluster);
+    cluster.try_sh("pactfs mkdir /more").failed(1, "quota exceeded");
+    assert_eq!(genome(&cluster), "precious\n");
+}

@@ -41,7 +41,7 @@ impl Coordinator {
             BackupRequest::AcceptRollback { generation, first } => {
                 self.record_revocations_of_rollback().await?;
                 let this = self.clone();
-                let first = move |draft: &mut Draft| this.commit_step(draft, user, &this.pins.newest(), &first);
+                let first = move |draft: &mut Draft| this.commit_first(draft, user, &this.pins.newest(), &first);
                 self.block_manager.accept_rollback(generation, first).await?;
             }
             BackupRequest::Finish { manifest, first } => {
@@ -51,7 +51,7 @@ impl Coordinator {
                 // The pin outlasts the batch, which may name its position.
                 let first = move |draft: &mut Draft| {
                     let pin = this.pins.newest();
-                    this.commit_step(draft, user, &pin, &first)?;
+                    this.commit_first(draft, user, &pin, &first)?;
                     registry::revoke_later_keys(draft, this.leadership.reign());
                     Ok(pin)
                 };
@@ -122,12 +122,9 @@ impl Coordinator {
                 return Ok(None);
             }
             let export = this.exports.get(id, this.host.now())?;
-            this.commit_step(
-                draft,
-                user,
-                &export.pin,
-                &[Op::CreateSnapshot { name: export.manifest.snapshot_name() }],
-            )?;
+            let mut transaction = this.begin_within(draft, user, &export.pin);
+            transaction.run(&[Op::CreateSnapshot { name: export.manifest.snapshot_name() }])?;
+            draft.commit(&transaction, &[])?;
             // Its pin lasts until the batch has one of its own.
             Ok::<_, Error>(Some(export))
         });
@@ -136,12 +133,16 @@ impl Coordinator {
         Ok(kept.map(drop)?)
     }
 
-    /// Runs a transaction within the sequencer. It has a session's id to itself, and no session.
-    fn commit_step(&self, draft: &mut Draft, user: User, pin: &Pin, step: &[Op]) -> Result<(), Error> {
-        let id = TxnId { session: txn_table::new_session_id(draft), seq: 0 };
-        let now_ns = self.host.wall_clock().as_nanos() as i64;
-        let mut transaction = Transaction::new(id, Arc::new(user), pin.snapshot.clone(), now_ns);
+    /// Commits the step that ends a restore or a rollback.
+    fn commit_first(&self, draft: &mut Draft, user: User, pin: &Pin, step: &[Op]) -> Result<(), Error> {
+        let mut transaction = self.begin_within(draft, user, pin).beyond_limits();
         transaction.run(step)?;
         draft.commit(&transaction, &[])
+    }
+
+    /// A transaction within the sequencer. It has a session's id to itself, and no session.
+    fn begin_within(&self, draft: &mut Draft, user: User, pin: &Pin) -> Transaction {
+        let id = TxnId { session: txn_table::new_session_id(draft), seq: 0 };
+        Transaction::new(id, Arc::new(user), pin.snapshot.clone(), self.host.wall_clock().as_nanos() as i64)
     }
 }

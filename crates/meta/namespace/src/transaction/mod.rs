@@ -81,6 +81,7 @@ pub struct Transaction {
     now_ns: i64,
     inodes_made: u32,
     only_frees: bool,
+    pub(crate) is_beyond_limits: bool,
     failed_copy: Option<Box<Error>>,
     /// The file that is as good as open, because the running step has expected or overwritten it.
     expected: Option<InodeId>,
@@ -129,6 +130,7 @@ impl Transaction {
             now_ns,
             inodes_made: 0,
             only_frees: true,
+            is_beyond_limits: false,
             failed_copy: None,
             expected: None,
             work_left: Some(usize::MAX),
@@ -158,6 +160,12 @@ impl Transaction {
 
     pub fn with_thresholds(self, thresholds: Thresholds) -> Self {
         Self { unborrowed_extents_max: thresholds.round_extents_max, ..self }
+    }
+
+    /// Exempts it from quotas and from the bound on named snapshots. This is for a commit that all others wait for, so that
+    /// nobody could make room for it.
+    pub fn beyond_limits(self) -> Self {
+        Self { is_beyond_limits: true, ..self }
     }
 
     /// Lets it answer `Op::Revalidate` with more than that it cannot tell.
