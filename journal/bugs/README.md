@@ -55,6 +55,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [batch-takes-a-final-dot](batch-takes-a-final-dot.md) | `batch` removed, and `mv` moved, a folder by a path that ends in a dot |
 | [batch-takes-txid-for-no-label](batch-takes-txid-for-no-label.md) | A `batch` request that had `txid` in place of `txn` committed by itself |
 | [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md) | Block ids could come again if the clock was rolled back with the namenodes |
+| [blocks-does-not-join-its-transaction](blocks-does-not-join-its-transaction.md) | `pactfs blocks` read outside the transaction that it was run under |
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |

@@ -14,6 +14,7 @@ use super::asking::SCHEDULER_PATIENCE;
 use super::asking::{UNEXPECTED, ask_block_manager, require_finalized};
 use super::inspect::At;
 use crate::context::Context;
+use crate::context::Threads::One;
 use crate::output::{self, list, or_dash, row, table};
 use crate::units::size;
 
@@ -44,12 +45,14 @@ pub enum HealthCommand {
 }
 
 impl HealthCommand {
-    pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
+    pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Status => status(context, client).await,
-            Self::Fsck { path } => fsck(context, client, path).await,
-            Self::Df => df(context, client).await,
-            Self::Blocks { at, path } => blocks(context, &at.of(client).consistent().await?, &path).await,
+            Self::Status => context.with_client(One, async |client| status(context, client).await),
+            Self::Fsck { path } => context.with_client(One, async |client| fsck(context, client, path).await),
+            Self::Df => context.with_client(One, async |client| df(context, client).await),
+            Self::Blocks { at, path } => {
+                context.with_files(One, async |files| blocks(context, &at.of(files).consistent().await?, &path).await)
+            }
         }
     }
 }

@@ -161,7 +161,7 @@ impl Command {
             Self::Queue(queue) => crate::context::block_on(One, queue.run(context)),
             Self::SlurmCommands(links) => links.run(context),
             Self::Why(why) => crate::context::block_on(One, why.run(context)),
-            Self::Health(health) => context.with_client(One, async |client| health.run(context, client).await),
+            Self::Health(health) => health.run(context),
             Self::Dashboard(dashboard) => crate::context::block_on(One, dashboard.run(context)),
             Self::Quota(quota) => context.with_client(One, async |client| quota.run(context, client).await),
             Self::Audit(audit) => context.with_client(One, async |client| audit.run(context, client).await),

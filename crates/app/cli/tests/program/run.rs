@@ -19,6 +19,16 @@ fn a_script_commits_wholly_or_not_at_all() {
 }
 
 #[test]
+fn blocks_describes_a_file_as_the_transaction_sees_it() {
+    let cluster = Cluster::new();
+    let printed = cluster.sh(r#"printf 123 | pactfs put - /own; printf 123 | pactfs put - /others; pactfs snapshot create old
+        pactfs run -- sh -ec 'printf 1234567 | pactfs put - /own; pactfs blocks /own; pactfs blocks --at old /own'
+        pactfs run -- sh -ec 'pactfs cat /others >&2; printf 1234567 | env -u PACTFS_TXN pactfs put - /others; pactfs blocks /others'"#);
+    let bytes = printed.lines().filter_map(|line| line.split_whitespace().nth(1)?.parse().ok());
+    assert_eq!(Vec::<u64>::from_iter(bytes), [7, 3, 3], "{printed}");
+}
+
+#[test]
 fn a_joined_command_needs_no_configuration() {
     let cluster = Cluster::new();
     cluster.sh(r#"echo '{"op": "mkdir", "path": "/batch"}' > request
