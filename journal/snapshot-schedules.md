@@ -15,7 +15,7 @@ It runs alone in the pipeline, which holds commits up for one round. Otherwise a
 ## Which are the schedule's
 
 A reserved pattern of names would have claimed snapshots that an older release let somebody make. So the row has a field, `schedule`. A name that is taken gets a suffix, so no user can stop a schedule.
-They are ordered by position, and a clock only says when one is due. A jump of any size, either way, makes one snapshot and so deletes one. Deleting by age could have deleted all.
+They are ordered by position, and a clock only says when one is due. A jump of any size, either way, makes one snapshot and so deletes one. Deleting by age could have deleted all. A jump back [now counts only once it has lasted](bugs/skewed-namenode-uses-up-scheduled-snapshots.md).
 
 Whether one is due is stored, and not inferred from the newest snapshot. Inferring it would have made a new one for each that was shed.
 

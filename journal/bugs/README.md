@@ -835,6 +835,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [silent-target-outlasts-timeout](silent-target-outlasts-timeout.md) | A silent target outlasted `--timeout` |
 | [silent-workers-transactions-last-longer](silent-workers-transactions-last-longer.md) | The transactions of a silent worker stay open for 40 s, where 20 were promised |
 | [size-watch-slows-a-commit](size-watch-slows-a-commit.md) | A mount kept asking for the size of a file whose commit was waiting for answers |
+| [skewed-namenode-uses-up-scheduled-snapshots](skewed-namenode-uses-up-scheduled-snapshots.md) | A namenode with a wrong clock used up the scheduled snapshots |
 | [skipped-list-is-counted-as-data-after-upgrade](skipped-list-is-counted-as-data-after-upgrade.md) | A job from before an upgrade read `_SKIPPED` as data |
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
 | [slow-answer-shows-a-hole](slow-answer-shows-a-hole.md) | The reader of a removed file saw zeros, if the coordinator had been slow |

@@ -1,12 +1,29 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
+use std::time::Duration;
+
 use pactfs_types::op::NamedSnapshot;
-use pactfs_types::schedules::{Schedules, scheduled_name};
+use pactfs_types::schedules::{Schedule, Schedules, scheduled_name};
 use pactfs_types::{Format, Position};
 
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
 use crate::sequencer::{Draft, ROOT_OWNER};
+
+/// So that a schedule with a long period does not need a reign of weeks.
+const SETBACK_WAIT_MS_MAX: u64 = 2 * 24 * 3600 * 1000;
+
+/// Whether the clock is a period or more before the one that was last served.
+fn is_set_back(schedule: &Schedule, now_ms: u64) -> bool {
+    now_ms < schedule.served_ms && schedule.is_due(now_ms)
+}
+
+/// Each snapshot costs the oldest, and following a clock back makes two: one now, and one when a namenode whose clock is ahead
+/// takes over. So the clock must have stayed back for two periods, as timed by a monotonic one.
+fn is_to_be_served(schedule: &Schedule, now_ms: u64, set_back_for: Duration) -> bool {
+    let wait = Duration::from_millis(schedule.cadence.every_ms.saturating_mul(2).min(SETBACK_WAIT_MS_MAX));
+    schedule.is_due(now_ms) && (!is_set_back(schedule, now_ms) || set_back_for >= wait)
+}
 
 pub(crate) fn schedules_key() -> Key {
     Key::new(Table::Setting).with(1_u8)
@@ -15,6 +32,15 @@ pub(crate) fn schedules_key() -> Key {
 impl ReadView<'_> {
     pub fn schedules(self) -> Schedules {
         self.get(&schedules_key()).unwrap_or_default()
+    }
+
+    pub fn is_clock_set_back(self, now_ms: u64) -> bool {
+        self.schedules().by_name.values().any(|it| is_set_back(it, now_ms))
+    }
+
+    /// `set_back_for` is how long [that](Self::is_clock_set_back) has been so.
+    pub fn has_schedule_to_serve(self, now_ms: u64, set_back_for: Duration) -> bool {
+        self.schedules().by_name.values().any(|it| is_to_be_served(it, now_ms, set_back_for))
     }
 
     /// Oldest first, by position and not by any clock. Those of a schedule that has been removed do not count.
@@ -40,9 +66,10 @@ impl Draft {
 
     /// Names `position`, which must stay pinned until this batch is sealed, for each schedule that is due. It deletes those
     /// of the [`earlier`](ReadView::scheduled_snapshots) snapshots that such a schedule then no longer keeps.
-    pub fn serve_schedules(&mut self, position: Position, earlier: &[NamedSnapshot]) {
+    pub fn serve_schedules(&mut self, position: Position, earlier: &[NamedSnapshot], set_back_for: Duration) {
         let (mut schedules, now_ms) = (self.view().schedules(), self.now_ms());
-        for (name, schedule) in schedules.by_name.iter_mut().filter(|(_, it)| it.is_due(now_ms)) {
+        for (name, schedule) in schedules.by_name.iter_mut().filter(|(_, it)| is_to_be_served(it, now_ms, set_back_for))
+        {
             schedule.serve(now_ms);
             let own = earlier.iter().rev().filter(|pin| pin.schedule.as_ref() == Some(name));
             own.skip(schedule.cadence.keep as usize - 1).for_each(|pin| _ = self.expire_snapshot(pin.clone()));

@@ -351,3 +351,37 @@ fn a_job_over_other_files_does_not_stop_shedding() {
     });
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn{1,2}");
 }
+
+const SKEWED_CLOCK: &str = r#"
+    #include <stdlib.h>
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    int clock_gettime(clockid_t clock, struct timespec *now) {
+        int failed = syscall(SYS_clock_gettime, clock, now);
+        if (clock == CLOCK_REALTIME) now->tv_sec += 3600 * atol(getenv("HOURS"));
+        return failed;
+    }"#;
+
+#[test]
+fn coordinators_whose_clocks_differ_do_not_use_up_a_schedule_or_stop_it() {
+    let cluster = Cluster::new();
+    let skewed = crate::exiting::preload(&cluster, SKEWED_CLOCK);
+    // A new schedule's first snapshot shows that this coordinator has looked at them all.
+    let hand_over = |nth: usize, hours: u32| {
+        cluster.sh(&format!(
+            "for name in nn{{1,2,3}}; do pactfs cluster kill --dir cluster $name; done
+            for name in nn{{1,2,3}}; do HOURS={hours} {skewed} pactfs cluster start --dir cluster $name; done
+            pactfs snapshot schedule set probe{nth} --every 1000d --keep 1"
+        ))
+    };
+    cluster.sh("pactfs snapshot schedule set hourly --every 1h --keep 4");
+    let first = made_by(&cluster, Some("hourly")).remove(0);
+    [5, 0, 5, 0, 5].into_iter().enumerate().for_each(|(nth, hours)| _ = hand_over(nth, hours));
+    assert_eq!(made_by(&cluster, Some("hourly"))[0], first);
+
+    cluster.sh("pactfs snapshot schedule set often --every 1s --keep 1");
+    hand_over(5, 0);
+    let last = made_by(&cluster, Some("often"));
+    eventually("it follows the clock back", || made_by(&cluster, Some("often")) != last);
+}

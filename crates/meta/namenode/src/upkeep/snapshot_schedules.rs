@@ -34,14 +34,18 @@ struct Shortage {
 impl Coordinator {
     pub(crate) async fn serve_schedules_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let (mut looked_at, mut shortage) = (self.host.now(), None);
+        let mut set_back_since = None;
         loop {
             self.host.sleep(PAUSE).await;
             if self.check_writable().is_err() || self.check_no_rollback().is_err() {
                 continue;
             }
             let now_ms = self.host.wall_clock().as_millis() as u64;
-            if ReadView::newest(&self.store).schedules().by_name.values().any(|it| it.is_due(now_ms)) {
-                self.serve_schedules().await?;
+            let (now, is_set_back) = (self.host.now(), ReadView::newest(&self.store).is_clock_set_back(now_ms));
+            set_back_since = is_set_back.then(|| set_back_since.unwrap_or(now));
+            let set_back_for = now - set_back_since.unwrap_or(now);
+            if ReadView::newest(&self.store).has_schedule_to_serve(now_ms, set_back_for) {
+                self.serve_schedules(set_back_for).await?;
             }
             if self.host.now() >= looked_at + SHEDDING_PAUSE {
                 let before = std::mem::replace(&mut shortage, self.shortage().await);
@@ -62,12 +66,12 @@ impl Coordinator {
         ReadView::newest(&self.store).schedules().shed_ms.is_some_and(|shed_ms| now_ms.abs_diff(shed_ms) < ALERT_MS)
     }
 
-    async fn serve_schedules(self: &Arc<Self>) -> Result<(), Deposed> {
+    async fn serve_schedules(self: &Arc<Self>, set_back_for: Duration) -> Result<(), Deposed> {
         let (earlier, pins) = (self.scheduled_snapshots().await, self.pins.clone());
         // With no batch in flight, every removal after this position finds the snapshot, and leaves its tombstone.
         let serving = self.pipeline.submit_alone(move |draft| {
             let pin = pins.newest();
-            draft.serve_schedules(pin.position(), &earlier);
+            draft.serve_schedules(pin.position(), &earlier, set_back_for);
             pin
         });
         serving.await.map(drop)
