@@ -260,7 +260,7 @@ fn no_quota_keeps_a_restore_from_finishing_or_a_rollback_from_being_accepted() {
     cluster.down().unwrap();
     cluster.sh("mkdir backup; cp -a cluster/nn? backup");
     cluster.up().unwrap();
-    cluster.sh("echo later | pactfs append /genome-of-a-patient; pactfs cluster down --dir cluster
+    cluster.sh("echo later | pactfs put - /genome-of-a-patient; pactfs cluster down --dir cluster
         rm -r cluster/nn?; mv backup/nn? cluster");
     crate::rollbacks::up_and_accept(&cluster);
     cluster.try_sh("pactfs mkdir /more").failed(1, "quota exceeded");
