@@ -5,6 +5,7 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
+import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
@@ -31,8 +32,16 @@ public final class Extensions implements SparkSessionExtensionsProvider {
     }
   };
 
+  private static final Rule<LogicalPlan> GUARD = new Rule<>() {
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+      return Listings.guardCatalogTables(plan);
+    }
+  };
+
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
+    extensions.injectPreCBORule(session -> GUARD);
     extensions.injectPlannerStrategy(session -> STRATEGY);
     // So that a DataFrame has the files of the moment when it was made, and not those of its first query.
     extensions.injectCheckRule(session -> plan -> {

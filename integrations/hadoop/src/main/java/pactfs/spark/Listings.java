@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
 import org.apache.commons.collections4.map.ReferenceIdentityMap;
 import org.apache.hadoop.fs.Path;
@@ -16,7 +17,9 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.FileTable;
 import scala.PartialFunction;
+import scala.Tuple2;
 import scala.collection.immutable.List$;
+import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -33,32 +36,30 @@ final class Listings {
 
   private Listings() {}
 
-  /** Spark would list a catalog's partitions only as the query runs. */
+  /** For the optimizer, which itself lists the partitions that a filter leaves. */
+  static LogicalPlan guardCatalogTables(LogicalPlan plan) {
+    return replaceCatalogIndexes(plan, index -> index);
+  }
+
+  /** Spark would list the partitions of a table that has no such filter only as the query runs. */
   static LogicalPlan listCatalogTables(LogicalPlan plan) {
+    return replaceCatalogIndexes(plan, index -> index.filterPartitions(List$.MODULE$.empty()));
+  }
+
+  private static LogicalPlan replaceCatalogIndexes(LogicalPlan plan, Function<SettledCatalogIndex, FileIndex> replace) {
     return plan.transformUp(PartialFunction.<LogicalPlan, LogicalPlan>fromFunction(node -> {
       if (node instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files
           && files.location() instanceof CatalogFileIndex index && isMounted(index)) {
-        HadoopFsRelation listed = files.copy(listPartitions(index), files.partitionSchema(),
-            files.dataSchema(), files.bucketSpec(), files.fileFormat(), files.options(), files.sparkSession());
+        SettledCatalogIndex settled = index instanceof SettledCatalogIndex it ? it : new SettledCatalogIndex(files.sparkSession(), index);
+        // Spark keeps the old node if the new one equals it, and any two indexes of one table are equal.
+        @SuppressWarnings("unchecked")
+        Map<String, String> marked = files.options().$plus(Tuple2.apply("pactfs.settled", "true"));
+        HadoopFsRelation listed = files.copy(replace.apply(settled), files.partitionSchema(),
+            files.dataSchema(), files.bucketSpec(), files.fileFormat(), marked, files.sparkSession());
         return table.copy(listed, table.output(), table.catalogTable(), table.isStreaming(), table.stream());
       }
       return node;
     }));
-  }
-
-  /** The catalog is asked again after the files have been listed, since a commit may have come in between. */
-  private static InMemoryFileIndex listPartitions(CatalogFileIndex catalog) {
-    InMemoryFileIndex index = catalog.filterPartitions(List$.MODULE$.empty());
-    for (int tries = 0; tries < TRIES_MAX; tries++) {
-      settle(index);
-      MountedPath.of(catalog.rootPaths().head()).ifPresent(NewPartitions::await);
-      InMemoryFileIndex again = catalog.filterPartitions(List$.MODULE$.empty());
-      if (again.rootPaths().toSet().equals(index.rootPaths().toSet())) {
-        return index;
-      }
-      index = again;
-    }
-    throw new IllegalStateException(catalog.rootPaths().head() + " changed during each of " + TRIES_MAX + " listings; read it again");
   }
 
   static void settle(LogicalPlan plan) {
@@ -69,7 +70,7 @@ final class Listings {
     }
   }
 
-  private static void settle(InMemoryFileIndex index) {
+  static void settle(InMemoryFileIndex index) {
     if (!SETTLED.contains(index.leafFiles())) {
       synchronized (index) {
         if (isMounted(index)) {
