@@ -238,8 +238,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
-| [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-fails-on-a-top-that-it-has-closed](export-fails-on-a-top-that-it-has-closed.md) | An export failed on a top that it had closed itself |
+| [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
@@ -887,6 +887,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reaches the transaction's limit early (open) |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
+| [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |
+| [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length (open) |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-filtered-query-sees-half-an-insert](spark-filtered-query-sees-half-an-insert.md) | A Spark query with a filter on a partition saw half of an INSERT |
@@ -895,10 +897,12 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-overwrite-of-a-linked-table-loses-a-partition](spark-overwrite-of-a-linked-table-loses-a-partition.md) | A Spark overwrite of a table at a link lost a partition |
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
+| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` got part of the new table |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
+| [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [sqlite-bulk-load-over-quota-ruins-the-database](sqlite-bulk-load-over-quota-ruins-the-database.md) | A load that synced nothing and met a quota ruined its SQLite database |

@@ -1,10 +1,13 @@
 """Queries beside the catalog's updates, and of files that have been replaced since they were listed."""
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 from mounted_cluster import eventually
+from py4j.protocol import Py4JJavaError
 
 
 def read_just_after_the_commit(spark, tmp_path, write, made, read):
@@ -41,3 +44,76 @@ def test_a_query_of_some_partitions_waits_for_those_that_a_commit_has_added(spar
     reader = read_just_after_the_commit(spark, tmp_path, lambda: spark.sql(insert), table / "day=2", lambda: ids(spark, query))
     assert reader.result() == [0, 1, 2]
     assert ids(spark, "select id from calls where day = 2") == [2] and ids(spark, "select id from calls where day = 9") == []
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(spark, tmp_path, is_cached):
+    def save(rows):
+        spark.sql(f"select * from values {rows} as rows(id, day)").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
+
+    save("(10, 1), (20, 2)")
+    table = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / "calls"
+    if is_cached:
+        spark.sql("cache table calls")
+    other = spark.newSession()
+    query = "select id from calls"
+    reader = read_just_after_the_commit(spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query))
+    assert reader.result() in ([10, 20], [21, 31])
+    assert ids(spark, query) == [21, 31] and sorted(os.listdir(table)) == ["_SUCCESS", "day=2", "day=3"]
+
+
+@pytest.mark.parametrize("catalog", ["hive"])
+def test_save_as_table_says_that_it_has_committed_if_the_catalog_then_refuses(spark):
+    def save(rows):
+        spark.sql(f"select * from values {rows} as rows(id, sample)").write.saveAsTable("calls", "parquet", "overwrite", ["sample"])
+
+    save("(1, 's1')")
+    # Hive's metastore takes these for one partition.
+    with pytest.raises(Exception, match="has committed its files"):
+        save("(2, 's2'), (3, 's2 ')")
+    table = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / "calls"
+    assert len(list(table.glob("_ADDING_PARTITIONS-*"))) == 1
+    save("(2, 's2'), (3, 's3')")
+    assert ids(spark, "select id from calls") == [2, 3]
+
+
+def replace_part(cluster, table, rows):
+    """As a job with `replace = true` does: the parts keep their names."""
+    cluster.run("sh", "-c", f"seq {rows} | pactfs put - /{table.name}/part-00000")
+
+
+@pytest.mark.parametrize("catalog", ["in-memory"])
+@pytest.mark.parametrize("kept", ["table", "frame"])
+def test_a_query_fails_if_a_listed_file_has_been_replaced(spark, cluster, table, kept):
+    replace_part(cluster, table, 1000)
+    spark.sql(f"create table depth (place long) using csv location 'file://{table}'")
+    frame = spark.table("depth") if kept == "table" else spark.read.csv(f"file://{table}", "place long")
+    assert frame.count() == 1000
+    replace_part(cluster, table, 3000)
+    with pytest.raises(Exception, match="has changed since it was listed"):
+        frame.count()
+    spark.sql("refresh table depth")
+    assert spark.table("depth").count() == spark.read.csv(f"file://{table}").count() == 3000
+
+
+@pytest.mark.parametrize("catalog", ["in-memory"])
+@pytest.mark.xfail(reason="spark-cuts-a-replaced-file-at-its-old-length", raises=AssertionError, strict=True)
+def test_a_planned_query_does_not_cut_a_replaced_file_at_its_old_length(spark, cluster, table):
+    replace_part(cluster, table, 1000)
+    frame = spark.read.csv(f"file://{table}", "place long")
+    frame.collect()
+    replace_part(cluster, table, "10001 13000")
+    with contextlib.suppress(Py4JJavaError):
+        assert len(frame.collect()) == 3000
+
+
+@pytest.mark.parametrize("catalog", ["in-memory"])
+def test_a_table_whose_mount_has_gone_is_neither_read_nor_written_on_the_local_disk(spark, cluster, table):
+    with cluster.another_mount() as files:
+        spark.sql(f"create table calls (id long) using csv location 'file://{files}/{table.name}'")
+        spark.sql("insert into calls values (1)")
+    for query in "insert into calls values (2)", "select id from calls":
+        with pytest.raises(Exception, match="no longer mounted"):
+            spark.sql(query).collect()
+    assert os.listdir(files) == []
+    spark.sql("drop table calls")

@@ -181,6 +181,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
     String notice = output.resolve(NewPartitions.NOTICE_PREFIX + jobId).inPactfs();
     adding.ifPresent(table -> requests.add(Request.createIfAbsent(notice)));
+    NewPartitions.heldNotice().ifPresent(held -> requests.add(Request.createIfAbsent(output.resolve(held).inPactfs())));
     if (job.getConfiguration().getBoolean("mapreduce.fileoutputcommitter.marksuccessfuljobs", true)) {
       requests.add(Request.createIfAbsent(output.resolve("_SUCCESS").inPactfs()));
     }
@@ -191,12 +192,9 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
     }
     if (adding.isPresent()) {
-      try (Batch batch = new Batch(job.getConfiguration())) {
+      try {
         adding.get().add(written);
-        // Through the mount if it can be, since one with --max-age would go on showing it.
-        if (!output.resolve(NewPartitions.NOTICE_PREFIX + jobId).local().toFile().delete()) {
-          batch.transact(List.of(Request.removeIfPresent(notice)));
-        }
+        NewPartitions.removeNotice(output.resolve(NewPartitions.NOTICE_PREFIX + jobId), job.getConfiguration());
       } catch (Exception error) {
         throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);
       }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,7 +27,10 @@ record MountedPath(String mount, String top, String inPactfs) implements Seriali
   private static final Pattern MOUNT = Pattern.compile("\\S+ \\S+ \\S+ (\\S+) (\\S+) .* - \\S+ (\\S+) .*");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
-  /** Empty unless the path is below a mount. It need not exist. */
+  /** Each folder on which this process has seen pactfs mounted. */
+  private static final Set<String> SEEN = ConcurrentHashMap.newKeySet();
+
+  /** Empty unless the path is below a mount. It need not exist. It fails if a mount that held it has gone. */
   static Optional<MountedPath> of(org.apache.hadoop.fs.Path path) {
     return of(path, mounts());
   }
@@ -36,20 +40,30 @@ record MountedPath(String mount, String top, String inPactfs) implements Seriali
       return Optional.empty();
     }
     Path real = withoutLinks(Path.of(path.toUri().getPath()), LINKS_MAX);
-    return mounts.stream()
+    Optional<MountedPath> found = mounts.stream()
         .filter(top -> real.startsWith(top.mount))
         .max(Comparator.comparingInt(top -> top.mount.length()))
         .map(top -> top.resolve(Path.of(top.mount).relativize(real).toString()));
+    if (found.isEmpty() && SEEN.stream().anyMatch(real::startsWith)) {
+      throw new IllegalStateException(path + " was in pactfs, which is no longer mounted there; mount it again");
+    }
+    return found;
+  }
+
+  static boolean hasSeenMounts() {
+    return !SEEN.isEmpty();
   }
 
   /** The top of each mount of pactfs on this machine. */
   static List<MountedPath> mounts() {
     try {
-      return (Files.exists(MOUNTS) ? Files.readAllLines(MOUNTS) : List.<String>of()).stream()
+      List<MountedPath> mounts = (Files.exists(MOUNTS) ? Files.readAllLines(MOUNTS) : List.<String>of()).stream()
           .map(MOUNT::matcher)
           .filter(mount -> mount.matches() && mount.group(3).equals("pactfs"))
           .map(mount -> new MountedPath(unescape(mount.group(2)), unescape(mount.group(1)), unescape(mount.group(1))))
           .toList();
+      mounts.forEach(top -> SEEN.add(top.mount));
+      return mounts;
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

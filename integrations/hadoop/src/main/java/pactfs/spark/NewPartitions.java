@@ -10,8 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.command.AlterTableAddPartitionCommand;
@@ -31,6 +33,44 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   static final String NOTICE_PREFIX = "_ADDING_PARTITIONS-";
   private static final Duration WAIT_MAX = Duration.ofMinutes(1);
   private static final Duration LOOK_GAP = Duration.ofMillis(100);
+
+  /** Set while this thread writes a table that is to take another's place in the catalog. */
+  private static final ThreadLocal<String> HELD_NOTICE = new ThreadLocal<>();
+
+  /** Has the commit within {@code replacing} leave a notice in {@code table}, and removes that if all of it succeeds. */
+  static void holdNoticeDuring(MountedPath table, Configuration settings, Runnable replacing) {
+    String notice = NOTICE_PREFIX + UUID.randomUUID();
+    HELD_NOTICE.set(notice);
+    try {
+      replacing.run();
+    } catch (Exception error) {
+      if (isStillThere(table.resolve(notice))) {
+        throw new IllegalStateException("the job has committed its files in place of the old ones, but the catalog may not"
+            + " describe them. Write the table again, or mend its entry and remove " + table.resolve(notice).local(), error);
+      }
+      throw error;
+    } finally {
+      HELD_NOTICE.remove();
+    }
+    try {
+      removeNotice(table.resolve(notice), settings);
+    } catch (Exception error) {
+      throw new IllegalStateException("the table has been replaced; remove " + table.resolve(notice).inPactfs(), error);
+    }
+  }
+
+  static Optional<String> heldNotice() {
+    return Optional.ofNullable(HELD_NOTICE.get());
+  }
+
+  /** Through the mount if it can be, since one with {@code --max-age} would go on showing it. */
+  static void removeNotice(MountedPath notice, Configuration settings) {
+    if (!notice.local().toFile().delete()) {
+      try (Batch batch = new Batch(settings)) {
+        batch.transact(List.of(Batch.Request.removeIfPresent(notice.inPactfs())));
+      }
+    }
+  }
 
   /** Empty unless this thread is writing to a table whose partitions a catalog keeps. */
   static Optional<NewPartitions> ofRunningCommand() {
@@ -67,7 +107,8 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   static void await(MountedPath table) {
     long began = System.nanoTime();
     for (String notice : noticesIn(table.local())) {
-      while (isStillThere(table.resolve(notice))) {
+      // Spark plans cached queries anew after a write, on the writer's thread.
+      while (!notice.equals(HELD_NOTICE.get()) && isStillThere(table.resolve(notice))) {
         if (System.nanoTime() - began > WAIT_MAX.toNanos()) {
           throw new IllegalStateException("the catalog may lack partitions that a job has committed. If its driver has"
               + " ended, run REPAIR TABLE, and then remove " + table.resolve(notice).local());

@@ -84,12 +84,19 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
       options = Map.from(CollectionConverters.asScala(whole));
     }
     CatalogTable external = copy(wanted, draftName, CatalogTableType.EXTERNAL(), folder, options);
-    new SaveAsV1TableCommand(external, save.mode(), save.query()).run(session);
-    try {
-      swapEntries(name, old, draftName);
-    } catch (Exception error) {
-      throw new IllegalStateException(
-          "the job has committed its files, but the catalog's entry for " + name + " may be wrong; " + draftName + " has the new one", error);
+    Runnable replacing = () -> {
+      new SaveAsV1TableCommand(external, save.mode(), save.query()).run(session);
+      try {
+        swapEntries(name, old, draftName);
+      } catch (Exception error) {
+        throw new IllegalStateException(
+            "the job has committed its files, but the catalog's entry for " + name + " may be wrong; " + draftName + " has the new one", error);
+      }
+    };
+    if (folderOf(old).isPresent() && folderOf(old).equals(MountedPath.of(resolved))) {
+      NewPartitions.holdNoticeDuring(folderOf(old).get(), session.sessionState().newHadoopConf(), replacing);
+    } else {
+      replacing.run();
     }
   }
 
