@@ -1012,6 +1012,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wait-safe-passes-with-blocks-on-one-machine](wait-safe-passes-with-blocks-on-one-machine.md) | Blocks that were written during a restart stayed on one machine, and `wait-safe` passed |
 | [wait-safe-passes-with-dead-disk](wait-safe-passes-with-dead-disk.md) | `wait-safe` passed over a datanode whose disk was dead |
 | [wait-silent-about-stale-job](wait-silent-about-stale-job.md) | After a refused submission, `job wait` reported yesterday's job as if it were today's |
+| [waiting-backup-misses-a-restore](waiting-backup-misses-a-restore.md) | A backup that waited for its target missed a restore of the metadata |
 | [waiting-block-has-no-time-left](waiting-block-has-no-time-left.md) | A block that had waited long for its turn failed without being tried |
 | [waiting-move-stalls-its-mount](waiting-move-stalls-its-mount.md) | A move that waited for a count held up its whole mount |
 | [waiting-requests-fill-the-coordinator](waiting-requests-fill-the-coordinator.md) | Requests that waited took ten times the memory that they were charged for |

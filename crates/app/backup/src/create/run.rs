@@ -75,6 +75,7 @@ impl Run<'_> {
 
         let pin = pin_name(target, id);
         client.create_snapshot(&pin).await?;
+        self.check_still_witnessed(base.iter().map(|it| it.id).chain(draft.map(|it| it.run)).collect()).await?;
         make_witness(client, target, id).await?;
         let pins = client.snapshots().await?;
         let taken = pins.iter().find(|it| it.name == pin).context("the backup's snapshot has been deleted")?;
@@ -127,6 +128,17 @@ impl Run<'_> {
         let catalog = target.change_catalog(|it| it.publish(id)).await?;
         ensure!(catalog.points.contains(&id), DISMISSED);
         Ok(point)
+    }
+
+    /// The run may have waited for its target for any time, so its snapshot may be of another history than it began in.
+    async fn check_still_witnessed(&self, built_on: Vec<PointId>) -> Result<()> {
+        let (target, id) = (&self.sender.target, self.sender.run);
+        let witnesses = witnesses(self.client, target).await?;
+        if built_on.iter().all(|run| witnesses.contains(run)) {
+            return Ok(());
+        }
+        ensure!(target.catalog().await?.runs.contains(&id), DISMISSED);
+        bail!("the cluster was rolled back or restored as this run began; restore what it has lost before you go on")
     }
 
     /// Takes the place of all earlier runs, and frees what they hold outside `draft`. Gives that, unless it is damaged.

@@ -5,6 +5,7 @@ use std::process::{Child, Stdio};
 use pactfs_cluster::ClusterShape;
 use pactfs_types::config::Layout;
 
+use crate::namenode_disks::SmallDisks;
 use crate::support::{Cluster, can_mount, eventually, fresh_accounts, skip, small};
 
 fn with_large_blocks() -> Cluster {
@@ -278,4 +279,21 @@ fn a_run_that_waits_for_room_ends_when_another_target_takes_the_place_of_its_own
     let mut creating = Background::create_until(&cluster, &[], "waiting for the target");
     cluster.sh("mount --bind other disk/vault");
     eventually("it has failed", || creating.0.try_wait().unwrap().is_some_and(|status| !status.success()));
+}
+
+#[test]
+fn a_run_that_waits_for_its_target_makes_no_point_of_a_cluster_that_was_restored_meanwhile() {
+    let Some(SmallDisks(cluster)) = &SmallDisks::around(Cluster::new) else { return };
+    cluster.sh("mkdir disk; mount -t tmpfs -o size=64m small disk; pactfs admin backup monday
+        echo precious | pactfs put - /tuesday; pactfs backup create disk/vault; mount -o remount,ro disk
+        (timeout 200 pactfs backup create disk/vault || true; touch ended) &> said < /dev/null &");
+    eventually("it waits", || cluster.try_sh("grep 'waiting for the target' said").code == Some(0));
+    crate::restores::lose_namenodes(cluster, "old");
+    cluster.sh("pactfs --timeout 5m admin restore monday; pactfs --timeout 5m admin restore --finish; mount -o remount,rw disk");
+    eventually("it ends", || cluster.scratch().join("ended").exists());
+    let said = cluster.sh("cat said");
+    assert!(said.contains("rolled back or restored"), "{said}");
+    cluster
+        .sh("pactfs backup prune --keep 1 disk/vault; pactfs backup restore disk/vault /tuesday; umount --lazy disk");
+    assert_eq!(cluster.cat("/tuesday"), b"precious\n");
 }
