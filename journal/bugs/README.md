@@ -368,6 +368,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
 | [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |
 | [import-exits-1-after-committing](import-exits-1-after-committing.md) | `import` exited 1 after it had published its tree |
+| [import-exits-1-after-making-folders](import-exits-1-after-making-folders.md) | `import` and `cp --at -r` exited 1 after they had made folders |
 | [import-into-shared-folder-never-finishes](import-into-shared-folder-never-finishes.md) | An import into another user's folder never finished |
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
 | [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import took attributes from a draft of `cp --at -r` |

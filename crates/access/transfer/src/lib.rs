@@ -90,8 +90,11 @@ pub async fn import(
         let top = source.list(&TreeFolder::TOP).await?.itself;
         let staging = StagedTree::claim(client, path, DraftKind::Import, &[], &inbound.user).await?;
         let stamp = attribute_change(inbound.stamp(&top));
-        let tally = fill(&source, inbound, &staging, unchanged).await?;
-        return staging.publish(stamp).await.map(|()| tally);
+        let rest = async {
+            let tally = fill(&source, inbound, &staging, unchanged).await?;
+            staging.publish(stamp).await.map(|()| tally)
+        };
+        return staging.finish(rest).await;
     }
     match mirror(&source, &inbound, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
@@ -123,7 +126,7 @@ pub async fn revive_tree(
     let floor = given_since(client, &source.files, to).await?;
     let parents = parents_as_they_were(&source.files, to, &user, floor).await?;
     let staging = StagedTree::claim(client, to, DraftKind::Snapshot, &parents, &user).await?;
-    let floor = floor_in(client, &staging.parent, &source.files, from).await?;
+    let floor = staging.finish(async { Ok(floor_in(client, &staging.parent, &source.files, from).await?) }).await?;
     let origin = Origin::Snapshot { name: snapshot.to_owned(), top: from.clone(), floor };
     let inbound = StoredDestination {
         client: client.clone(),
@@ -134,10 +137,13 @@ pub async fn revive_tree(
         progress: progress.clone(),
     };
     let stamp = attribute_change(inbound.stamp(&top));
-    let tally = fill(&source, inbound, &staging, Unchanged::SameBytes).await?;
-    // Each request has found the snapshot by its name, so the draft may be a mixture of two.
-    ensure!(named().await? == first_named, "the snapshot was deleted or replaced meanwhile; run this again");
-    staging.publish(stamp).await.map(|()| tally)
+    let rest = async {
+        let tally = fill(&source, inbound, &staging, Unchanged::SameBytes).await?;
+        // Each request has found the snapshot by its name, so the draft may be a mixture of two.
+        ensure!(named().await? == first_named, "the snapshot was deleted or replaced meanwhile; run this again");
+        staging.publish(stamp).await.map(|()| tally)
+    };
+    staging.finish(rest).await
 }
 
 /// The folders above `path` that `past` has, from the top down, each with what makes a new folder like it. Their owners

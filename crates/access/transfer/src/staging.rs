@@ -8,7 +8,7 @@
 use anyhow::{Context, Result};
 use pactfs_client::Files;
 use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
-use pactfs_types::{FsPath, User};
+use pactfs_types::{Error, FsPath, User};
 
 const PRIVATE: u16 = 0o700;
 const DISCARD_BATCH_OPS_MAX: usize = 256;
@@ -36,6 +36,7 @@ pub struct StagedTree {
     pub parent: FsPath,
     pub folder: FsPath,
     pub draft: FsPath,
+    has_made_parent: bool,
 }
 
 impl StagedTree {
@@ -56,6 +57,7 @@ impl StagedTree {
         // Release 0.4.0 went by the whole path, but the parent has other paths through links, and may be renamed.
         let by_path = folder_for(destination.as_str())?;
         let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
+        let has_made_parent = !files.exists(&parent).await?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |files: Files| {
             for (path, step) in parents.iter().cloned() {
@@ -84,18 +86,29 @@ impl StagedTree {
             let (draft, found) = claimed
                 .with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
             if found == kind {
-                return Ok(Self { files: files.clone(), destination, parent, folder, draft });
+                return Ok(Self { files: files.clone(), destination, parent, folder, draft, has_made_parent });
             }
             discard(files, draft).await.with_context(|| format!("cannot remove the earlier draft in {folder}"))?;
         }
     }
 
+    /// Runs what follows the claim. The draft is no change, but folders that were made above it are one.
+    pub async fn finish<T>(&self, rest: impl Future<Output = Result<T>>) -> Result<T> {
+        rest.await.map_err(|error| match self.has_made_parent {
+            true => {
+                let why = format!("{error:#}").replace(" Nothing was changed.", "");
+                Error::unknown(format!("{} has been made, but {why}", self.parent)).into()
+            }
+            false => error,
+        })
+    }
+
     /// The top gets its attributes only now, since moving a folder takes the right to write to it.
-    pub async fn publish(self, change: AttributeChange) -> Result<()> {
+    pub async fn publish(&self, change: AttributeChange) -> Result<()> {
         let step = vec![
-            Op::Rename { from: self.draft, to: self.destination.clone(), replace: false },
-            Op::SetAttributes { path: self.destination, change },
-            Op::Remove { path: self.folder, what: Removal::EmptyFolder },
+            Op::Rename { from: self.draft.clone(), to: self.destination.clone(), replace: false },
+            Op::SetAttributes { path: self.destination.clone(), change },
+            Op::Remove { path: self.folder.clone(), what: Removal::EmptyFolder },
         ];
         Ok(self.files.run(step).await.map(drop)?)
     }

@@ -676,3 +676,16 @@ fn an_export_that_fails_exits_1_only_if_it_has_changed_no_name() {
     let failing = preload(&cluster, "#include <errno.h>\nint fdatasync(int file) { errno = EIO; return -1; }");
     cluster.try_sh(&format!("{failing} pactfs export /two two")).failed(3, "Input/output error");
 }
+
+#[test]
+fn a_copy_that_has_made_folders_above_its_destination_exits_3_if_it_fails() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("mkdir tree; touch tree/{1..40}; pactfs import tree /data; pactfs snapshot create monday
+        pactfs quota set --user ada --files 20");
+    for command in ["import tree /imported/7", "cp --at monday -r /data /revived/7"] {
+        for status in [3, 1] {
+            cluster.try_sh(&format!("pactfs --cluster ada.toml {command}")).failed(status, "quota exceeded");
+        }
+    }
+}
