@@ -270,6 +270,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
+| [finalize-passes-a-silent-old-worker](finalize-passes-a-silent-old-worker.md) | `upgrade finalize` passes over an old worker that is silent for a moment (open) |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflicted |
 | [flock-command-loses-an-update-after-a-pause](flock-command-loses-an-update-after-a-pause.md) | The command under flock(1) went on after its lock was lost |
