@@ -112,6 +112,7 @@ class Backend(AbstractFileSystem):
         follow_links: bool = False,
         _enters: Callable[[str], bool] = lambda _: True,
         _prefix_in: Callable[[str], str] = lambda _: "",
+        _for_dataset: bool = False,
         **_: Any,
     ) -> Iterator[tuple[str, Any, Any]]:
         """The tree at one moment. As in `os.walk`, a link to a folder is listed among the folders, and not entered.
@@ -122,6 +123,7 @@ class Backend(AbstractFileSystem):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         view = self._files._consistent()
+        dataset = _parquet.DatasetLinks(self._strip_protocol(path), lambda link: view._resolve(link)[0])
 
         def visit(folder: str, depth: int, links: tuple[str, ...]) -> Iterator[tuple[str, Any, Any]]:
             try:
@@ -140,7 +142,7 @@ class Backend(AbstractFileSystem):
                 yield step
             # The caller may have pruned them.
             for info in [folders[name] for name in step[1] if depth != maxdepth and _enters(folders[name]["name"])]:
-                if not info["islink"]:
+                if not info["islink"] or (_for_dataset and dataset.enters(info["name"])):
                     yield from visit(info["name"], depth + 1, links)
                 elif follow_links:
                     if (target := view._resolve(info["name"])[0]) in links:
@@ -150,6 +152,12 @@ class Backend(AbstractFileSystem):
                 yield step
 
         yield from visit(self._strip_protocol(path), 1, ())
+
+    def find(self, path: str, *args: Any, **options: Any) -> Any:
+        """pyarrow would take a link to a folder for an empty folder, and leave out its rows."""
+        if _parquet.is_listing():
+            options["_for_dataset"] = True
+        return super().find(path, *args, **options)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         """fsspec's own lists names and folders that cannot match too. Those may be millions, or closed to the user."""

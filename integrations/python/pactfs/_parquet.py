@@ -11,6 +11,8 @@ import io
 import itertools
 import os
 import uuid
+from collections.abc import Callable
+from pathlib import PurePosixPath
 from typing import IO, NamedTuple, cast
 
 from . import _callers, _io, errors
@@ -35,6 +37,39 @@ def is_for_one_read() -> bool:
         if not module.startswith(("fsspec.core", "fsspec.registry", "pandas.", "pyarrow.")):
             break
     return False
+
+
+def is_listing() -> bool:
+    """Whether a handler of pyarrow's is asking what a folder holds."""
+    calls = ((frame.f_globals.get("__name__"), frame.f_code.co_name) for frame in _callers.frames())
+    return ("pyarrow.fs", "get_file_info_selector") in calls
+
+
+class DatasetLinks:
+    """Which links to folders a listing must enter, so that pyarrow reads each folder's rows once."""
+
+    def __init__(self, top: str, resolve: Callable[[str], str]) -> None:
+        self._top, self._resolve = PurePosixPath(top), resolve
+        self._entered: set[PurePosixPath] = set()
+        self._above: set[PurePosixPath] = set()
+
+    def enters(self, link: str) -> bool:
+        if not _is_read(PurePosixPath(link), self._top):
+            return False
+        top, target = (PurePosixPath(self._resolve(it)) for it in (str(self._top), link))
+        listed = (it for it in (target, *target.parents) if it == top or it in self._entered)
+        if target in top.parents or any(_is_read(target, it) for it in listed):
+            return False
+        if target in self._above:
+            raise errors._of("invalid", f"the link {link} leads above where another does, so rows would be read twice")
+        self._entered.add(target)
+        self._above.update(target.parents)
+        return True
+
+
+def _is_read(path: PurePosixPath, top: PurePosixPath) -> bool:
+    """pyarrow passes over hidden names."""
+    return not any(name.startswith((".", "_")) for name in path.parts[len(top.parts) :])
 
 
 def footers_of_caller() -> dict[str, Footer] | None:

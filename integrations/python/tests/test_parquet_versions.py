@@ -85,3 +85,30 @@ def test_nor_are_pages_that_a_cache_gives(path, options):
     with pytest.raises(errors.Conflict, match="footer"):
         dataset.to_table()
     assert pyarrow.parquet.read_table(path, filesystem=cache).to_pydict() == NEW
+
+
+@pytest.mark.parametrize("chain", ["", "simplecache::"])
+def test_a_dataset_includes_a_partition_that_is_a_link(client, home, chain):
+    frame = pandas.DataFrame({"depth": [30, 40], "sample": ["a", "b"]})
+    frame.to_parquet(f"pactfs://{home}/cohort", partition_cols=["sample"])
+    client.rename(f"{home}/cohort/sample=b", f"{home}/archived")
+    client.symlink(target="../archived", path=f"{home}/cohort/sample=b")
+    spec, top = fsspec.url_to_fs(f"{chain}pactfs://{home}/cohort")
+    assert list(pandas.read_parquet(f"pactfs://{top}")["depth"]) == [30, 40]
+    assert pyarrow.dataset.dataset(top, filesystem=spec).count_rows() == 2
+    assert len(spec.find(top)) == 1
+    client.mkdir(f"{top}/_hidden")
+    client.rename(f"{top}/sample=a", f"{top}/_hidden/a")
+    links = {"sample=a": "_hidden/a", "_latest": "../archived", "twin": "../archived", "up": "..", "sample=b/back": top}
+    for name, target in links.items():
+        client.symlink(target=target, path=f"{top}/{name}")
+    assert pandas.read_parquet(top, filesystem=spec).astype({"sample": object}).to_dict("list") == frame.to_dict("list")
+
+
+def test_links_that_overlap_are_refused(client, home):
+    client.mkdir(f"{home}/store/part", parents=True)
+    client.mkdir(f"{home}/set")
+    client.symlink(target="../store/part", path=f"{home}/set/a")
+    client.symlink(target="../store", path=f"{home}/set/b")
+    with pytest.raises(OSError, match="read twice"):
+        pandas.read_parquet(f"pactfs://{home}/set")
