@@ -35,6 +35,7 @@ CI failed on `0efe7ad2` for [a test's own mistake](../bugs/upgrade-test-takes-th
 | test | failures | cause | change |
 |---|---|---|---|
 | `it_ends_when_unmounted_and_commits_open_files_when_stopped` | 1 | Reasoned: it searched the namespace of every process that names its folder, and other namespaces keep copies of mounts. Ours had no such mount a minute later, and nothing was left that could have removed one. We did not find which process it was. | It reads our own table, in which the mount was made. |
+| The script `export-killed-before-a-reboot…` | 1 of 4, then 0 of 24 | Reasoned: it killed the export at the first sight of any draft, which can be the token before its rename. | It waits for the token itself. |
 
 ## An independent reading of five changes
 
