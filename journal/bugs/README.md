@@ -579,6 +579,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
+| [own-appender-gives-an-opener-a-stale-descriptor](own-appender-gives-an-opener-a-stale-descriptor.md) | A program that opens a file and writes at once gets `ESTALE`, if its own mount and another append (open) |
 | [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hid another's of what it read in a snapshot |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
@@ -669,6 +670,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [relative-link-through-link-loses-replaced-file](relative-link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two relative links |
 | [relinked-writer-loses-its-name](relinked-writer-loses-its-name.md) | A file that was put in place by `link` lost that name to eight others |
 | [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that made a link above its job's output again, unchanged, was refused |
+| [remapping-program-starves-a-writer](remapping-program-starves-a-writer.md) | A program that keeps mapping a file for a moment keeps out another mount's writer (open) |
 | [remount-runbook-loses-new-writes](remount-runbook-loses-new-writes.md) | The runbook for an unmounted disk threw away what had been written since |
 | [removals-are-refused-for-an-estimate](removals-are-refused-for-an-estimate.md) | On full namenodes, removals were refused for room that earlier ones had not taken |
 | [removals-fill-namenodes-for-good](removals-fill-namenodes-for-good.md) | Removing files that a snapshot saw filled the namenodes so far that the snapshot could not be deleted |
@@ -936,6 +938,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
+| [swapped-link-gives-estale-with-max-age](swapped-link-gives-estale-with-max-age.md) | With `--max-age`, a link that another client replaces gives `ESTALE` (open) |
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
 | [tail-stops-for-good-after-two-mounts-append](tail-stops-for-good-after-two-mounts-append.md) | `tail -F` stopped for good after two mounts had appended |
 | [tar-of-data-stores-the-workers-path](tar-of-data-stores-the-workers-path.md) | `tar` of `data` stored links to a folder on the worker |

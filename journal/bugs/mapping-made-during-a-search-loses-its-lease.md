@@ -11,4 +11,6 @@ An older mapping is found. A newer one is a late mapping, as the guide describes
 
 **Test.** `mount::recalls::a_mapping_that_is_made_and_touched_during_a_search_for_mappings_keeps_the_lease`.
 
+**Retested.** An independent test found that this fix lets [a program that keeps mapping a file starve a writer](remapping-program-starves-a-writer.md). It stays, since that program died of `SIGBUS` before.
+
 **Found by.** An independent test of the last mends of 0.7.0.

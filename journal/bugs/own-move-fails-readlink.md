@@ -10,4 +10,6 @@
 
 **Test.** `mount::max_age::a_link_can_be_read_while_its_own_mount_moves_the_folders_above_it`.
 
+**Retested.** An independent test traced no new bug to this fix. It found an older one in the same check: [a link that another client replaces gives `ESTALE`](swapped-link-gives-estale-with-max-age.md).
+
 **Found by.** An independent test of the fixes to the mount.

@@ -13,4 +13,6 @@ One that opens it more than five times a second needs no mappings for that, and 
 
 **Test.** `mount::recalls::a_program_that_keeps_opening_a_file_lets_another_mount_write_it`. `a_holder_that_writes_or_maps_its_file_can_open_it_again_while_another_waits` guards against waiting too much.
 
+**Retested.** An independent test traced no new bug to this fix. But its bound covers only opens, and not [a program that keeps mapping the file](remapping-program-starves-a-writer.md).
+
 **Found by.** An independent test of the last mends of 0.7.0.
