@@ -90,7 +90,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-transaction-reads-old-bytes-beside-a-rewrite](cache-transaction-reads-old-bytes-beside-a-rewrite.md) | A cache's transaction read the stored bytes beside a rewrite |
 | [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
 | [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saved half a file |
-| [cache-transaction-that-failed-commits-its-rest](cache-transaction-that-failed-commits-its-rest.md) | The rest of a cache's block committed after a nested one was refused |
+| [cache-transaction-that-failed-commits-its-rest](cache-transaction-that-failed-commits-its-rest.md) | The rest of a cache's block commits after a nested one is refused (open) |
 | [cache-transaction-that-failed-lets-its-threads-commit](cache-transaction-that-failed-lets-its-threads-commit.md) | Threads commit outside a cache's failed transaction (open) |
 | [cache-write-outlives-an-aborted-spec-transaction](cache-write-outlives-an-aborted-spec-transaction.md) | A cache's transaction commits a write of an aborted `spec.transaction` within it (open) |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |

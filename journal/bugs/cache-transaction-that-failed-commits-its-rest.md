@@ -1,12 +1,14 @@
-# The rest of a cache's block committed after a nested one was refused
+# The rest of a cache's block commits after a nested one is refused (open)
 
-**Showed.** If the refusal was caught, the outer block's earlier files were dropped and its later ones committed one by one. So it is in 0.6.0.
+**Showed.** If the refusal is caught, the outer block's earlier files are dropped and its later ones commit one by one. So it is in 0.6.0.
 
-**Cause.** The refusal ended the outer transaction.
+**Cause.** The refusal ends the outer transaction.
 
-**Fix.** It now leaves a `with` block's transaction as it is, as `spec.transaction` does. One from `start_transaction` may have been abandoned, and to keep it would fail every retry.
-So that is still aborted, but the cache then refuses changes until `end_transaction`, which raises, or the next start.
+**Fix.** None has been tried. It could stay open, and refuse all, until its block ends.
 
-**Test.** `test_a_caches_block_stays_whole_if_the_refusal_of_a_nested_one_is_caught`, and the next.
+**Tried and undone.** `2d0a52a1` left a block's transaction open at the refusal, and had one from `start_transaction` refuse changes until it was ended.
+An independent test then showed that a helper's `finally: end_transaction()` committed the outer block's half, that an abort by the old handle left all writes refused, and that two nested blocks still lifted the refusal.
+
+**Test.** `test_the_rest_of_a_caches_block_is_refused_after_a_nested_one`, which is expected to fail.
 
 **Found by.** An independent test of [the caches' new writers](../python-caches.md).

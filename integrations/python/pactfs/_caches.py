@@ -137,7 +137,7 @@ class _Transaction(fsspec.transaction.Transaction):
     fs: Any
     _usual: Any
     overlay: Overlay | None = None
-    _is_entered = _has_ended = _is_rest_of_aborted = False
+    _is_entered = _has_ended = False
 
     def __enter__(self) -> _Transaction:
         self.start()
@@ -145,16 +145,11 @@ class _Transaction(fsspec.transaction.Transaction):
         return self
 
     def start(self) -> None:
-        if self._is_entered:
-            raise errors._of("invalid", "transactions do not nest")
-        cache = self.fs
-        if self.overlay and self.overlay.waiting:
-            # No block will end it, and it may have been abandoned. If not, the rest of its work must not commit.
+        if self._is_entered or (self.overlay and self.overlay.waiting):
             self.complete(commit=False)
-            cache._intrans = cache.transaction._is_rest_of_aborted = True
-            message = "the one that was open is now aborted, and the cache takes no change until it is ended or begun again"
-            raise errors._of("invalid", f"transactions do not nest; {message}")
-        cache._intrans, self._is_rest_of_aborted = True, False
+            raise errors._of("invalid", "transactions do not nest; the one that was open is now aborted")
+        cache = self.fs
+        cache._intrans = True
         if not self.overlay and _is_direct(cache):
             self.writers, self._lock, self._usual = _io.Writers(), threading.RLock(), cache.fs
             # For each path, the local names of its superseded drafts. The first is a link to the newest, and the
@@ -195,8 +190,6 @@ class _Transaction(fsspec.transaction.Transaction):
                 cache.fs = self._usual
             cache._intrans, cache._transaction = False, None
             self.fs, self.overlay, self._has_ended = None, None, True
-        if commit and self._is_rest_of_aborted:
-            raise errors._of("invalid", "this transaction was aborted when another began within it, so nothing is saved")
         if not overlay:
             return
         _losses.note_ended(id(self), is_lost=False)

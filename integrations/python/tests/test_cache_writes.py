@@ -234,39 +234,6 @@ def test_a_caches_transactions_do_not_nest(client, cache, home, names):
     assert client.listdir(home) == ["f", "later"]
 
 
-@pytest.mark.parametrize("fails", [False, True])
-def test_a_caches_block_stays_whole_if_the_refusal_of_a_nested_one_is_caught(client, cache, home, fails):
-    with contextlib.suppress(ZeroDivisionError), cache.transaction:
-        cache.pipe(f"{home}/data", b"1")
-        with pytest.raises(errors.Invalid, match="nest"), cache.transaction:
-            pass
-        with pytest.raises(errors.Invalid, match="nest"):
-            cache.start_transaction()
-        cache.pipe(f"{home}/DONE", b"")
-        assert client.listdir(home) == ["f"]
-        1 / (not fails)
-    assert client.listdir(home) == ["DONE", "data"] * (not fails) + ["f"]
-
-
-@pytest.mark.parametrize("is_ended", [False, True])
-def test_a_started_one_takes_nothing_more_once_a_second_start_has_aborted_it(client, cache, home, is_ended):
-    cache.start_transaction()
-    cache.pipe(f"{home}/data", b"1")
-    with pytest.raises(errors.Invalid, match="nest"):
-        cache.start_transaction()
-    for change in (lambda: cache.pipe(f"{home}/DONE", b"")), (lambda: cache.rm(f"{home}/f")):
-        with pytest.raises(errors.Invalid):
-            change()
-    if is_ended:
-        with pytest.raises(errors.Invalid, match="aborted"):
-            cache.end_transaction()
-    else:
-        cache.start_transaction()
-    cache.pipe(f"{home}/later", b"")
-    cache.end_transaction()
-    assert client.listdir(home) == ["f", "later"]
-
-
 def test_a_process_that_never_ends_a_caches_transaction_fails_and_leaves_no_drafts(client, path, tmp_path):
     script = f"""import fsspec
 cache = fsspec.filesystem("simplecache", target_protocol="pactfs", cache_storage="{tmp_path}")

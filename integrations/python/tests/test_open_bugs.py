@@ -113,6 +113,17 @@ def test_work_that_a_caches_failed_transaction_left_in_a_pool_is_refused(client,
     assert client.listdir(home) == []
 
 
+@open_bug("cache-transaction-that-failed-commits-its-rest")
+def test_the_rest_of_a_caches_block_is_refused_after_a_nested_one(client, cache, home):
+    with contextlib.suppress(ZeroDivisionError, OSError), cache.transaction:
+        cache.pipe(f"{home}/data", b"1")
+        with contextlib.suppress(OSError), cache.transaction:
+            pass
+        cache.pipe(f"{home}/DONE", b"")
+        1 / 0
+    assert client.listdir(home) == []
+
+
 @open_bug("cache-write-outlives-an-aborted-spec-transaction")
 def test_a_caches_transaction_commits_nothing_of_an_aborted_one_within_it(client, spec, cache, home):
     with cache.transaction, contextlib.suppress(ZeroDivisionError, OSError), spec.transaction:
