@@ -242,6 +242,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
+| [failed-cache-block-refuses-all-later-writes](failed-cache-block-refuses-all-later-writes.md) | A cache's failed block leaves all later writes refused (open) |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |
@@ -525,6 +526,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
+| [nested-block-ends-a-wrappers-transaction](nested-block-ends-a-wrappers-transaction.md) | A nested block ends the transaction of `filecache` or `DirFileSystem` (open) |
 | [nested-sbatch-drops-a-chosen-export-env](nested-sbatch-drops-a-chosen-export-env.md) | `sbatch` within a job dropped a `SLURM_EXPORT_ENV` that its user had set |
 | [nested-sbatch-of-an-old-script-gets-the-outer-export](nested-sbatch-of-an-old-script-gets-the-outer-export.md) | Within a script of 0.6.0's, `sbatch` passed on the outer job's `--export` |
 | [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |
@@ -636,7 +638,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
-| [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` left out a partition that is a link |
+| [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` leaves out a partition that is a link (open) |
 | [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten (open) |
 | [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at a late writable mapping gets `SIGBUS` (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
@@ -663,6 +665,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
 | [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
+| [refused-nested-transactions-end-commits-the-outer](refused-nested-transactions-end-commits-the-outer.md) | Ending a refused nested transaction commits the outer one (open) |
 | [refused-restore-says-that-nothing-changed](refused-restore-says-that-nothing-changed.md) | A refused restore said that nothing was changed |
 | [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |

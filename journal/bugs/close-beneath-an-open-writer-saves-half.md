@@ -21,6 +21,6 @@ Of an unknown class nothing says that it has an end to write: many that are neve
 | gzip, 3.14 | 201 to 352 ns | 217 to 343 ns |
 
 **Test.** `test_open_writers.py`, which replaces three cases of `test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it` that asserted the bug.
-`test_a_close_beneath_an_open_writer_of_arrows_publishes_nothing` is expected to fail.
+`test_a_close_beneath_an_open_writer_of_arrows_publishes_nothing` is expected to fail, and so is `test_a_close_beneath_an_open_compressor_of_text_does_not_empty_the_file`, from an independent test of the fix. That also found that a file opened with `compression` is not watched.
 
 **Found by.** Running the withdrawn tests again.

@@ -16,6 +16,7 @@ A process turns that on at its first loss, so no sound program runs under it. It
 | Python 3.10 and 3.11 | They have only `sys.setprofile`. That covers one thread, displaces a profiler, and hides the status, so a program's own 3 would become 1. |
 | a file that is still open at `os._exit`, or a child's loss | Nothing has been lost in this process before the call, so every program that writes a file would have to be instrumented. |
 | `os._exit` called from C, as by `atexit`, or from a place that has called something else since the loss | No event is given. |
+| `os.execv` | Found by an independent test of the fix. Nothing looks for it. |
 | a pool whose parent has not imported pactfs | A hook in the worker could raise, but at a place that we do not choose, and a worker that dies makes `Pool.map` hang. Not built. |
 
 Saving a dropped file would publish halves: `gzip` writes the same trailer whether it is closed or abandoned.

@@ -123,7 +123,7 @@ class Backend(AbstractFileSystem):
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
         view = self._files._consistent()
-        dataset = _parquet.DatasetLinks(self._strip_protocol(path), lambda link: view._resolve(link)[0])
+        dataset = _parquet.DatasetLinks(self._strip_protocol(path), view._real_path)
 
         def visit(folder: str, depth: int, links: tuple[str, ...]) -> Iterator[tuple[str, Any, Any]]:
             try:

@@ -1,7 +1,9 @@
 """The bugs that are open. Each has a page of its name in journal/bugs."""
 
+import bz2
 import contextlib
 import gzip
+import lzma
 import os
 import subprocess
 import sys
@@ -15,6 +17,7 @@ import pandas
 import pyarrow.dataset
 import pyarrow.fs
 import pyarrow.ipc
+import pyarrow.parquet
 import pytest
 from conftest import PATIENCE_S
 from fsspec.implementations.dirfs import DirFileSystem
@@ -22,8 +25,8 @@ from fsspec.implementations.dirfs import DirFileSystem
 from pactfs import errors
 
 
-def open_bug(name):
-    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+def open_bug(name, raises=AssertionError, when=True):
+    return pytest.mark.xfail(when, reason=name, raises=raises, strict=True)
 
 
 @pytest.fixture
@@ -190,3 +193,76 @@ def test_a_closed_files_name_outlasts_a_later_write_in_a_transaction(spec, cache
     with spec.transaction:
         cache.pipe(f"{home}/f", b"two")
     assert os.path.exists(name)
+
+
+@open_bug("refused-nested-transactions-end-commits-the-outer")
+def test_the_end_of_a_refused_nested_transaction_commits_nothing_of_the_block(client, spec, home):
+    def save_index():
+        try:
+            spec.start_transaction()
+            spec.pipe(f"{home}/index", b"2")
+        finally:
+            spec.end_transaction()
+
+    with pytest.raises(errors.Invalid), spec.transaction:
+        spec.pipe(f"{home}/half", b"1")
+        save_index()
+    assert client.listdir(home) == []
+
+
+@open_bug("failed-cache-block-refuses-all-later-writes", raises=errors.Invalid, when=fsspec.__version__ < "2025")
+def test_writes_work_again_after_the_block_of_a_cache_over_a_folder_has_failed(spec, home, tmp_path):
+    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
+    with pytest.raises(OSError), cache.transaction:
+        cache.pipe("f", b"1")
+    spec.pipe(f"{home}/later", b"")
+
+
+@open_bug("nested-block-ends-a-wrappers-transaction")
+@pytest.mark.parametrize("kind", ["filecache", "dir"])
+def test_a_wrappers_failed_block_removes_nothing_after_a_nested_one(client, spec, home, kind):
+    client.put(f"{home}/f", b"old")
+    wrapper = fsspec.filesystem(kind, fs=spec, skip_instance_cache=True, **({"path": "/"} if kind == "dir" else {}))
+    with contextlib.suppress(ZeroDivisionError, AttributeError, errors.Invalid), wrapper.transaction:
+        with wrapper.transaction:
+            wrapper.exists(f"{home}/f")
+        wrapper.rm(f"{home}/f")
+        1 / 0
+    assert client.listdir(home) == ["f"]
+
+
+@open_bug("close-beneath-an-open-writer-saves-half")
+@pytest.mark.parametrize("module", [bz2, lzma])
+def test_a_close_beneath_an_open_compressor_of_text_does_not_empty_the_file(client, home, module):
+    client.put(f"{home}/f", b"old")
+    with contextlib.suppress(errors.Invalid), client.open(f"{home}/f", "wb") as file:
+        writer = module.open(file, "wt")
+        writer.write("chr1,30\n" * 100)
+    with contextlib.suppress(ValueError):
+        writer.close()
+    assert client.read(f"{home}/f") == b"old"
+
+
+def write_cohort_with_a_linked_partition(client, home, place):
+    rows = pandas.DataFrame({"depth": [30, 40], "sample": ["a", "b"]})
+    rows.to_parquet(f"pactfs://{home}/cohort", partition_cols=["sample"])
+    client.rename(f"{home}/cohort/sample=b", f"{home}/{place}")
+    client.symlink(target=f"../{place}", path=f"{home}/cohort/sample=b")
+
+
+@open_bug("read-parquet-skips-a-linked-partition")
+def test_a_partition_that_is_linked_into_a_closed_folder_is_not_left_out(cluster, client, home):
+    client.mkdir(f"{home}/archive")
+    write_cohort_with_a_linked_partition(client, home, "archive/b")
+    client.chmod(f"{home}/archive", 0o700)
+    options = {"cluster": cluster.add_user(f"reader{home[-8:]}")}
+    with contextlib.suppress(PermissionError):
+        assert len(pandas.read_parquet(f"pactfs://{home}/cohort", storage_options=options)) == 2
+
+
+@open_bug("read-parquet-skips-a-linked-partition")
+def test_a_linked_partition_keeps_its_key_beside_another_link_to_it(client, spec, home):
+    write_cohort_with_a_linked_partition(client, home, "archived")
+    client.symlink(target="../archived", path=f"{home}/cohort/latest")
+    table = pyarrow.parquet.read_table(f"{home}/cohort", filesystem=spec, filters=[("sample", "=", "b")])
+    assert table["depth"].to_pylist() == [40]

@@ -112,3 +112,11 @@ def test_links_that_overlap_are_refused(client, home):
     client.symlink(target="../store", path=f"{home}/set/b")
     with pytest.raises(OSError, match="read twice"):
         pandas.read_parquet(f"pactfs://{home}/set")
+
+
+def test_a_link_doubles_no_row_of_a_dataset_whose_path_leads_through_a_link(client, home):
+    rows = pandas.DataFrame({"depth": [30, 40], "sample": ["a", "b"]})
+    rows.to_parquet(f"pactfs://{home}/release-7/cohort", partition_cols=["sample"])
+    client.symlink(target="sample=b", path=f"{home}/release-7/cohort/latest")
+    client.symlink(target="release-7", path=f"{home}/current")
+    assert sorted(pandas.read_parquet(f"pactfs://{home}/current/cohort")["depth"]) == [30, 40]
