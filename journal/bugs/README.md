@@ -388,6 +388,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job was stale by its own `chmod` behind a link or a rename |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
+| [job-logs-calls-revoked-attempts-committed](job-logs-calls-revoked-attempts-committed.md) | `job logs` shows attempts as committed whose work was thrown away (open) |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
 | [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stayed up to date after another's `chmod` of a file that it then removed |
 | [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |
@@ -950,6 +951,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
+| [task-gives-up-beside-a-lone-coordinator](task-gives-up-beside-a-lone-coordinator.md) | A task gives up its commit while the coordinator is left alone (open) |
 | [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task was blamed for a write that its disk lost |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
@@ -1034,6 +1036,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [wide-root-is-too-large-to-restore](wide-root-is-too-large-to-restore.md) | A point with very many names in `/` cannot be restored to `/` (open) |
 | [wide-tree-fills-the-scheduler](wide-tree-fills-the-scheduler.md) | Checking a tree kept the whole path of every folder that was still to be listed |
 | [wiped-promise-passes-wait-safe](wiped-promise-passes-wait-safe.md) | `wait-safe` passed though a running namenode's promise had been wiped |
+| [work-commits-zeros-that-a-third-disk-lost](work-commits-zeros-that-a-third-disk-lost.md) | Work commits zeros that a third disk gave it (open) |
 | [worker-holds-blocks-after-its-warrant](worker-holds-blocks-after-its-warrant.md) | After a failover, a worker could keep an ended job's transactions open |
 | [worker-stores-blocks-without-a-warrant](worker-stores-blocks-without-a-warrant.md) | A worker's key could store blocks in a former submitter's name |
 | [worker-with-many-runs-never-enrols](worker-with-many-runs-never-enrols.md) | A worker that held very many runs could never enrol again |
