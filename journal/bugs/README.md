@@ -893,7 +893,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spare-room-is-given-up-in-vain](spare-room-is-given-up-in-vain.md) | Namenodes gave up half of `spare-room`, and still could not vote |
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
 | [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
-| [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reaches the transaction's limit early (open) |
+| [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reached the transaction's limit early |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |

@@ -320,3 +320,23 @@ def test_an_append_to_a_partition_with_its_own_setting_counts_once_towards_a_quo
     rows.write.parquet(f"file://{table}", "append", ["day"])
     [file] = cluster.json("ls", f"{top}/day=1")
     assert (file["group"], file["copies"]) == ("limited", 4) and 2 * file["size"] > 3_500_000
+
+
+@one_catalog
+def test_an_append_to_a_partition_with_its_own_setting_commits_by_one_request_for_each_file(spark, cluster, table, tmp_path):
+    """Its files would otherwise reach a transaction's limit sooner than any others do."""
+    top, count = f"/{table.name}", 300
+    cluster.run("pactfs", "mkdir", "-p", f"{top}/day=1")
+    cluster.run("pactfs", "set-copies", "4", f"{top}/day=1")
+    program, log = tmp_path / "logging", tmp_path / "requests"
+    program.write_text(f'#!/bin/bash\nwhile read -r line; do echo "$line" >> {log}; echo "$line"; done | pactfs "$@"')
+    program.chmod(0o755)
+    spark.conf.set("pactfs.program", str(program))
+    rows = spark.range(0, count, 1, 2).selectExpr("id", "1 as day")
+    rows.write.option("maxRecordsPerFile", 1).partitionBy("day").csv(f"file://{table}", mode="append")
+    sizes = [transaction.count("\n") for transaction in log.read_text().split('"begin"')]
+    assert count < sizes[-1] < count + 20 and max(sizes) < 2 * count
+    files = cluster.json("ls", f"{top}/day=1")
+    assert len(files) == count and {file["copies"] for file in files} == {4}
+    assert sum(file["size"] for file in files) == sum(len(f"{row}\n") for row in range(count))
+    assert sorted(os.listdir(table)) == ["_SUCCESS", "day=1"]

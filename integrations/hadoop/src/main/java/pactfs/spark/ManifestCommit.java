@@ -41,6 +41,9 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   /** One line of a manifest. Its paths are those in pactfs. {@code partition} is as in {@code day=2}, or null. */
   private record Move(String staged, String folder, String partition, String name) implements Serializable {}
 
+  /** Far fewer than a transaction holds. */
+  private static final int PAIRS_AT_ONCE = 250;
+
   private final String jobId;
   private MountedPath output;
   private final MountedPath staging;
@@ -162,20 +165,10 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     Map<String, String> places = new TreeMap<>();
     folders.forEach(folder -> places.put(folder, placeOf(folder)));
     places.values().forEach(place -> requests.add(Request.mkdirs(place)));
-    Set<String> likeStaging;
-    try (Batch batch = new Batch(job.getConfiguration())) {
-      likeStaging = Inheritance.sameAs(staging, places.values(), overwritten, batch);
-    }
-    for (Move move : moves) {
-      String place = places.get(move.folder());
-      String target = place + "/" + move.name();
-      if (likeStaging.contains(place)) {
-        requests.add(Request.rename(move.staged(), target));
-      } else {
-        // A copy moves no bytes and takes after its folder, but makes the transaction larger than a rename does.
-        // The original goes by name, since a quota gets back what a removed tree used only after the commit.
-        requests.addAll(List.of(Request.copy(move.staged(), target), Request.remove(move.staged())));
-      }
+    List<String> sources = restage(job, moves, places);
+    for (int index = 0; index < moves.size(); index++) {
+      Move move = moves.get(index);
+      requests.add(Request.rename(sources.get(index), places.get(move.folder()) + "/" + move.name()));
     }
     List<String> written = moves.stream().map(Move::partition).filter(Objects::nonNull).distinct().toList();
     Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
@@ -198,6 +191,40 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       } catch (Exception error) {
         throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);
       }
+    }
+  }
+
+  /**
+   * Gives each file what its folder passes on, by copying it within the staging folder, which moves no bytes. That is
+   * done beforehand, since copies would make the commit larger than renames do. Returns where each file is now.
+   */
+  private List<String> restage(JobContext job, List<Move> moves, Map<String, String> places) {
+    try (Batch batch = new Batch(job.getConfiguration())) {
+      Map<String, String> models = Inheritance.unlike(staging, places.values(), overwritten, batch);
+      Map<String, String> twins = new TreeMap<>();
+      List<Request> pairs = new ArrayList<>();
+      for (String model : new TreeSet<>(models.values())) {
+        // It is made there and moved out in one transaction, so nobody sees it there.
+        String made = (model.equals("/") ? "" : model) + "/.spark-staging-" + UUID.randomUUID();
+        twins.put(model, staging.resolve("like-" + twins.size()).inPactfs());
+        pairs.addAll(List.of(Request.mkdir(made), Request.rename(made, twins.get(model))));
+      }
+      List<String> sources = new ArrayList<>();
+      for (Move move : moves) {
+        String model = models.get(places.get(move.folder()));
+        String source = model == null ? move.staged() : twins.get(model) + "/" + sources.size();
+        if (model != null) {
+          // The original goes at once, or a quota would count both.
+          pairs.addAll(List.of(Request.copy(move.staged(), source), Request.remove(move.staged())));
+        }
+        sources.add(source);
+      }
+      for (int done = 0; done < pairs.size(); done += 2 * PAIRS_AT_ONCE) {
+        batch.transact(pairs.subList(done, Math.min(done + 2 * PAIRS_AT_ONCE, pairs.size())));
+      }
+      return sources;
+    } catch (Batch.UnknownOutcome error) {
+      throw new UncheckedIOException("pactfs changed nothing, since contact was lost before the commit", error.getCause());
     }
   }
 
