@@ -907,11 +907,13 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
 | [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` got part of the new table |
+| [spark-pattern-reads-an-overwritten-table-as-empty](spark-pattern-reads-an-overwritten-table-as-empty.md) | A Spark pattern read an overwritten table as empty |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
+| [spark-table-is-empty-when-an-executors-mount-dies](spark-table-is-empty-when-an-executors-mount-dies.md) | Spark took a table for empty when an executor's mount had died |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [sqlite-bulk-load-over-quota-ruins-the-database](sqlite-bulk-load-over-quota-ruins-the-database.md) | A load that synced nothing and met a quota ruined its SQLite database |

@@ -2,14 +2,18 @@
 
 import os
 import re
+import shutil
 import subprocess
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pyspark
 import pytest
-from mounted_cluster import eventually
+from conftest import JAR
+from mounted_cluster import eventually, finish
 
 one_catalog = pytest.mark.parametrize("catalog", ["in-memory"])
 
@@ -340,3 +344,71 @@ def test_an_append_to_a_partition_with_its_own_setting_commits_by_one_request_fo
     assert len(files) == count and {file["copies"] for file in files} == {4}
     assert sum(file["size"] for file in files) == sum(len(f"{row}\n") for row in range(count))
     assert sorted(os.listdir(table)) == ["_SUCCESS", "day=1"]
+
+
+@one_catalog
+@pytest.mark.parametrize("removed", [1, 40])
+def test_a_reader_fails_if_files_that_its_pattern_matched_go_before_they_are_listed(spark, cluster, table, removed):
+    def occupy():
+        spark.sparkContext.setJobGroup("busy", "")
+        spark.range(0, 2400, 1, 2400).selectExpr("reflect('java.lang.Thread', 'sleep', 500L)").collect()
+
+    table.mkdir()
+    for row in range(40):
+        (table / f"{row}.csv").write_text(f"{row}\n")
+    jobs = spark.sparkContext.statusTracker()
+    with ThreadPoolExecutor() as pool:
+        try:
+            # So many files are listed by a job, which must wait for an earlier one.
+            pool.submit(occupy)
+            eventually(lambda: len(jobs.getActiveJobsIds()) == 1)
+            reader = pool.submit(lambda: spark.read.schema("id long").csv(f"file://{table}/*.csv").count())
+            eventually(lambda: len(jobs.getActiveJobsIds()) == 2)
+            for row in range(removed):
+                (table / f"{row}.csv").unlink()
+        finally:
+            spark.sparkContext.cancelJobGroup("busy")
+    assert "was removed while it was being listed" in str(reader.exception())
+
+
+@one_catalog
+def test_folders_that_spark_rightly_takes_for_empty_are_read(spark, table):
+    names = ["1/rows.csv", "2/_SUCCESS", "3/.hidden/rows.csv", "4/a._COPYING_", "5/below/", "6/rows.tmp"]
+    for name in names:
+        (table / name).parent.mkdir(parents=True)
+        (table / name).mkdir() if name.endswith("/") else (table / name).write_text("1\n")
+    assert spark.read.schema("id long").csv(f"file://{table}/*", pathGlobFilter="*.csv").count() == 1
+    assert spark.read.schema("id long").csv(f"file://{table}/[12]/*").count() == 1
+    assert spark.read.schema("id long").option("ignoredPathSegmentRegex", "^[._]|tmp$").csv(f"file://{table}/*").count() == 1
+
+
+def test_an_executor_with_no_mount_does_not_make_a_table_look_empty(cluster, table, tmp_path):
+    for folder in range(40):
+        (table / str(folder)).mkdir(parents=True)
+        (table / f"{folder}/rows.csv").write_text("1\n")
+    (java := tmp_path / "bin/java").parent.mkdir()
+    hide = f'mount -t tmpfs none {cluster.files} && exec {shutil.which("java")} "$@"'
+    java.write_text(f"""#!/bin/bash\nexec unshare --map-root-user --mount bash -c '{hide}' - "$@"\n""")
+    java.chmod(0o755)
+    # The worker makes its folders in here.
+    (home := tmp_path / "spark").mkdir()
+    for name in "bin", "jars", "python":
+        (home / name).symlink_to(Path(pyspark.__file__).parent / name)
+    (home / "RELEASE").touch()
+    settings = {
+        "spark.driver.extraClassPath": str(JAR),
+        "spark.executor.extraClassPath": str(JAR),
+        "spark.executorEnv.JAVA_HOME": str(tmp_path),
+        "spark.hadoop.fs.file.impl": "pactfs.spark.MountFileSystem",
+        "spark.sql.sources.parallelPartitionDiscovery.parallelism": "1",
+        "spark.ui.enabled": "false",
+    }
+    script = f"""from pyspark.sql import SparkSession
+spark = SparkSession.builder.master("local-cluster[1,2,1024]").config(map={settings}).getOrCreate()
+try:
+    print(spark.read.schema("id long").csv("file://{table}/*").count())
+except Exception as error:
+    print(error)"""
+    local = {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_HOSTNAME": "localhost", "SPARK_SCALA_VERSION": "2.13"}
+    environment = {**cluster.environment, **local, "SPARK_HOME": str(home)}
+    assert "an executor has no mount" in finish(cluster.start(sys.executable, "-c", script, env=environment))

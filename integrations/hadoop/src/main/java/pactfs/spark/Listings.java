@@ -119,7 +119,7 @@ final class Listings {
     for (int tries = 0; tries < TRIES_MAX; tries++) {
       index.refresh();
       Set<String> after = new HashSet<>(List.of(index.inputFiles()));
-      if (after.equals(before)) {
+      if (after.equals(before) && EmptyRoots.areEmpty(index)) {
         return;
       }
       // The reader's schema may have come from the first listing.
@@ -128,7 +128,7 @@ final class Listings {
       }
       before = after;
     }
-    throw new IllegalStateException(table + " changed during each of " + TRIES_MAX + " listings; read it again");
+    throw new IllegalStateException(table + " changed during each of " + TRIES_MAX + " listings, or an executor has no mount; read it again");
   }
 
   private static FileIndex indexOf(LogicalPlan leaf) {

@@ -65,6 +65,7 @@ public final class MountFileSystem extends LocalFileSystem {
       if (Arrays.equals(before, after)) {
         Expansion expansion = new Expansion(this, pattern, namesOf(after));
         Stream.of(after).filter(FileStatus::isDirectory).forEach(folder -> EXPANSIONS.put(folder.getPath(), expansion));
+        EmptyRoots.noteMatches(after);
         return after;
       }
       before = after;
