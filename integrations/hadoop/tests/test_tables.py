@@ -412,3 +412,14 @@ except Exception as error:
     local = {"SPARK_LOCAL_IP": "127.0.0.1", "SPARK_LOCAL_HOSTNAME": "localhost", "SPARK_SCALA_VERSION": "2.13"}
     environment = {**cluster.environment, **local, "SPARK_HOME": str(home)}
     assert "an executor has no mount" in finish(cluster.start(sys.executable, "-c", script, env=environment))
+
+
+@pytest.mark.xfail(reason="spark-cannot-write-a-hive-text-table", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("catalog", ["hive"])
+def test_an_insert_into_a_hive_table_of_text_is_stored(spark):
+    spark.sql("create table texts (id int) stored as textfile")
+    with ThreadPoolExecutor() as pool:
+        error = pool.submit(spark.sql, "insert into texts values (1)").exception()
+    if error and "pactfs-staged" not in str(error):
+        raise error
+    assert spark.table("texts").count() == 1
