@@ -423,3 +423,29 @@ def test_an_insert_into_a_hive_table_of_text_is_stored(spark):
     if error and "pactfs-staged" not in str(error):
         raise error
     assert spark.table("texts").count() == 1
+
+
+@one_catalog
+@pytest.mark.parametrize("second", ["other select *", "calls select 5, 3"])
+def test_each_insert_of_one_statement_commits_a_notice_of_its_new_partitions(spark, tmp_path, second):
+    spark.sql("create table calls (id long, day int) using parquet partitioned by (day)")
+    spark.sql("create table other (id long, day int) using parquet")
+    program, log = tmp_path / "logging", tmp_path / "requests"
+    program.write_text(f'#!/bin/bash\nwhile read -r line; do echo "$line" >> {log}; echo "$line"; done | pactfs "$@"')
+    program.chmod(0o755)
+    spark.conf.set("pactfs.program", str(program))
+    spark.sql(f"from values (1, 1), (2, 2) insert into calls select * insert into {second}")
+    commits = [requests for requests in log.read_text().split('"begin"') if '"rename"' in requests]
+    assert len(commits) == 2 and all(("/calls/day=" in it) == ("/calls/_ADDING_PARTITIONS-" in it) for it in commits)
+    assert spark.table("calls").count() + spark.table("other").count() == 4
+
+
+@one_catalog
+def test_overwrites_of_one_statement_replace_only_their_own_partitions(spark):
+    for name in "calls", "other":
+        spark.sql(f"create table {name} (id long, day int) using parquet partitioned by (day)")
+        spark.sql(f"insert into {name} values (1, 1), (2, 2), (3, 3)")
+    places = [("calls", 1), ("calls", 2), ("calls", 4), ("other", 2)]
+    spark.sql("from values (9) " + " ".join(f"insert overwrite {it} partition (day = {day}) select *" for it, day in places))
+    assert sorted(spark.table("calls").collect()) == [(3, 3), (9, 1), (9, 2), (9, 4)]
+    assert sorted(spark.table("other").collect()) == [(1, 1), (3, 3), (9, 2)]

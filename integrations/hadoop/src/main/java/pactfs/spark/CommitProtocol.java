@@ -24,7 +24,7 @@ public final class CommitProtocol extends FileCommitProtocol implements Serializ
   public CommitProtocol(String jobId, String output, boolean overwritesPartitions) {
     OptionConverters.toJava(SparkSession.getActiveSession()).ifPresent(Extensions::ensureIn);
     chosen = MountedPath.of(new Path(output))
-        .<FileCommitProtocol>map(path -> new ManifestCommit(jobId, path, overwritesPartitions))
+        .<FileCommitProtocol>map(path -> new ManifestCommit(jobId, output, path, overwritesPartitions))
         .orElseGet(() -> instantiate(USUAL, jobId, output, overwritesPartitions));
   }
 

@@ -52,8 +52,8 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   // Only the driver has these.
   private final transient boolean isNew;
-  private final transient Optional<NewPartitions> newPartitions = NewPartitions.ofRunningCommand();
-  private final transient Optional<StaticPartition> partition = StaticPartition.beingOverwritten();
+  private final transient Optional<NewPartitions> newPartitions;
+  private final transient Optional<StaticPartition> partition;
   /** Whether the job runs only because its partition is missing, and so must fail if another makes that. */
   private final transient boolean claimsPartition;
 
@@ -61,7 +61,10 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   private transient MountedPath attemptFolder;
   private transient ArrayList<Move> manifest;
 
-  ManifestCommit(String jobId, MountedPath output, boolean overwritesPartitions) {
+  /** {@code given} is the output as Spark names it. */
+  ManifestCommit(String jobId, String given, MountedPath output, boolean overwritesPartitions) {
+    newPartitions = NewPartitions.ofRunningCommand(given);
+    partition = StaticPartition.beingOverwritten(given);
     this.jobId = jobId;
     this.output = output;
     this.overwritesPartitions = overwritesPartitions;

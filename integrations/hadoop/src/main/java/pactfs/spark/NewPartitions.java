@@ -73,8 +73,11 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   }
 
   /** Empty unless this thread is writing to a table whose partitions a catalog keeps. */
-  static Optional<NewPartitions> ofRunningCommand() {
-    return StaticPartition.runningInsert()
+  static Optional<NewPartitions> ofRunningCommand(String output) {
+    var inserts = StaticPartition.runningInserts(output);
+    return inserts.stream().findFirst()
+        // Two tables may share a folder.
+        .filter(insert -> inserts.stream().map(it -> it.catalogTable().map(CatalogTable::identifier)).distinct().count() == 1)
         .filter(insert -> insert.catalogTable().exists(CatalogTable::tracksPartitionsInCatalog))
         .filter(insert -> insert.partitionColumns().nonEmpty())
         .map(insert -> new NewPartitions(SparkSession.active(), insert.catalogTable().get()))

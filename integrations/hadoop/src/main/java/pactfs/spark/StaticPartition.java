@@ -1,9 +1,12 @@
 package pactfs.spark;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -16,19 +19,24 @@ import scala.jdk.javaapi.OptionConverters;
  * only if it exists as the job starts, though another job may make it before this one commits.
  */
 record StaticPartition(String folder, boolean mustBeNew) {
-  /** That of the command which this thread is running. */
-  static Optional<StaticPartition> beingOverwritten() {
-    return runningInsert()
-        .filter(insert -> insert.mode() == SaveMode.Overwrite && insert.staticPartitions().nonEmpty())
+  /** That of the insert which this thread is running. Of several into one table, nothing says which that is. */
+  static Optional<StaticPartition> beingOverwritten(String output) {
+    List<InsertIntoHadoopFsRelationCommand> inserts = runningInserts(output);
+    return inserts.stream().findFirst()
+        .filter(insert -> inserts.size() == 1 && insert.mode() == SaveMode.Overwrite && insert.staticPartitions().nonEmpty())
         .map(insert -> new StaticPartition(folderOf(insert), insert.ifPartitionNotExists()));
   }
 
-  static Optional<InsertIntoHadoopFsRelationCommand> runningInsert() {
+  /** Those into {@code output} of this thread's statement, which is a union if it has several INSERT clauses. */
+  static List<InsertIntoHadoopFsRelationCommand> runningInserts(String output) {
     return OptionConverters.toJava(SparkSession.getActiveSession())
         .map(session -> session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
         .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)))
-        .map(QueryExecution::analyzed)
-        .map(plan -> plan instanceof InsertIntoHadoopFsRelationCommand insert ? insert : null);
+        .map(QueryExecution::analyzed).stream()
+        .flatMap(plan -> plan instanceof Union union ? CollectionConverters.asJava(union.children()).stream() : Stream.of(plan))
+        .map(plan -> plan instanceof InsertIntoHadoopFsRelationCommand insert ? insert : null)
+        .filter(insert -> insert != null && insert.outputPath().toString().equals(output))
+        .toList();
   }
 
   private static String folderOf(InsertIntoHadoopFsRelationCommand insert) {
