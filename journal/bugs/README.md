@@ -903,6 +903,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-filtered-query-sees-half-an-insert](spark-filtered-query-sees-half-an-insert.md) | A Spark query with a filter on a partition saw half of an INSERT |
 | [spark-multi-insert-leaves-no-notice](spark-multi-insert-leaves-no-notice.md) | A Spark statement of several inserts left no notice |
+| [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age (open) |
 | [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |
 | [spark-overwrite-drops-its-own-new-partition](spark-overwrite-drops-its-own-new-partition.md) | `saveAsTable` removed a partition that it had just written |
 | [spark-overwrite-of-a-linked-table-loses-a-partition](spark-overwrite-of-a-linked-table-loses-a-partition.md) | A Spark overwrite of a table at a link lost a partition |

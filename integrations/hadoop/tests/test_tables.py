@@ -449,3 +449,17 @@ def test_overwrites_of_one_statement_replace_only_their_own_partitions(spark):
     spark.sql("from values (9) " + " ".join(f"insert overwrite {it} partition (day = {day}) select *" for it, day in places))
     assert sorted(spark.table("calls").collect()) == [(3, 3), (9, 1), (9, 2), (9, 4)]
     assert sorted(spark.table("other").collect()) == [(1, 1), (3, 3), (9, 2)]
+
+
+@one_catalog
+@pytest.mark.xfail(reason="spark-on-max-age-reads-half-a-commit", raises=AssertionError, strict=True)
+def test_a_mount_that_remembers_listings_shows_anothers_commit_whole(spark, cluster, table):
+    def append(name):
+        put = f"echo 7 | pactfs put - /{table.name}/day=$day/{name}.csv"
+        cluster.run("pactfs", "run", "--", "sh", "-ec", f"for day in 1 2; do {put}; done")
+
+    append("first")
+    with cluster.another_mount("--max-age", "10min") as files:
+        spark.read.schema("id long").csv(f"file://{files}/{table.name}/day=1").count()
+        append("second")
+        assert spark.read.schema("id long").csv(f"file://{files}/{table.name}").count() in (2, 4)
