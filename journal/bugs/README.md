@@ -895,7 +895,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
 | [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reached the transaction's limit early |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
-| [spark-cannot-write-a-hive-text-table](spark-cannot-write-a-hive-text-table.md) | Spark cannot write a Hive table of text (open) |
+| [spark-cannot-write-a-hive-text-table](spark-cannot-write-a-hive-text-table.md) | Spark could not write a Hive table of text |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |
 | [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length (open) |

@@ -414,14 +414,12 @@ except Exception as error:
     assert "an executor has no mount" in finish(cluster.start(sys.executable, "-c", script, env=environment))
 
 
-@pytest.mark.xfail(reason="spark-cannot-write-a-hive-text-table", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("catalog", ["hive"])
 def test_an_insert_into_a_hive_table_of_text_is_stored(spark):
     spark.sql("create table texts (id int) stored as textfile")
-    with ThreadPoolExecutor() as pool:
-        error = pool.submit(spark.sql, "insert into texts values (1)").exception()
-    if error and "pactfs-staged" not in str(error):
-        raise error
+    # As on an executor that has written nothing yet.
+    spark._jvm.org.apache.hadoop.fs.FileSystem.closeAll()
+    spark.sql("insert into texts values (1)")
     assert spark.table("texts").count() == 1
 
 

@@ -3,6 +3,7 @@ package pactfs.spark;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -24,6 +25,12 @@ public final class StagedFileSystem extends RawLocalFileSystem {
 
   static void register(Configuration settings) {
     settings.setClass("fs." + SCHEME + ".impl", StagedFileSystem.class, FileSystem.class);
+    try {
+      // Hive's writers look for it with settings of their own, and so find it only in Hadoop's cache.
+      FileSystem.get(URI.create(SCHEME + ":///"), settings);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   static String pathOf(MountedPath file) {
