@@ -6,6 +6,9 @@
 
 **Fix.** None. Going round them lost data, so the refusal is the lesser harm.
 
+**Left to try.** None of these was built. The commit could call the wrapper's `put` within a real transaction, but reads in the block must see its files too. An overlay above the wrapper cannot know
+two names for one file, so it would give old bytes. A real transaction from the first write would be exact, but its reads would conflict, and it could not be used in a task.
+
 **Test.** `test_a_caches_transaction_commits_through_a_wrapper`, which is expected to fail.
 
 **Found by.** An independent test of [the caches' new writers](../python-caches.md).
