@@ -57,7 +57,9 @@ def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(sp
         spark.sql("cache table calls")
     other = spark.newSession()
     query = "select id from calls"
-    reader = read_just_after_the_commit(spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query))
+    reader = read_just_after_the_commit(
+        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query)
+    )
     assert reader.result() in ([10, 20], [21, 31])
     assert ids(spark, query) == [21, 31] and sorted(os.listdir(table)) == ["_SUCCESS", "day=2", "day=3"]
 
@@ -65,7 +67,8 @@ def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(sp
 @pytest.mark.parametrize("catalog", ["hive"])
 def test_save_as_table_says_that_it_has_committed_if_the_catalog_then_refuses(spark):
     def save(rows):
-        spark.sql(f"select * from values {rows} as rows(id, sample)").write.saveAsTable("calls", "parquet", "overwrite", ["sample"])
+        frame = spark.sql(f"select * from values {rows} as rows(id, sample)")
+        frame.write.saveAsTable("calls", "parquet", "overwrite", ["sample"])
 
     save("(1, 's1')")
     # Hive's metastore takes these for one partition.
