@@ -235,6 +235,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
 | [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |
+| [exclusive-steps-of-two-clusters-share-cores](exclusive-steps-of-two-clusters-share-cores.md) | Exclusive steps of two clusters on one machine waited for each other |
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |

@@ -7,12 +7,13 @@
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use pactfs_job_api::scripts::ScriptId;
+use pactfs_job_api::scripts::{STEPS_VARIABLE, ScriptId};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use super::dead_mans_switch::{StepMark, unmarked_shell};
@@ -29,9 +30,12 @@ impl HeldCores {
     /// Waits until `wanted` of the `all` that this run of the job has are free.
     pub fn take(job: ScriptId, run: u32, wanted: u32, all: u32) -> io::Result<Self> {
         let account = rustix::process::getuid().as_raw();
+        // Another cluster's worker on this machine may have a job of the same number, but not the same file of steps.
+        let steps = std::env::var_os(STEPS_VARIABLE).map(std::fs::metadata).transpose()?;
+        let (device, inode) = steps.map_or((0, 0), |it| (it.dev(), it.ino()));
         let bind = |core| {
             UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!(
-                "pactfs-step/{account}/{job}/{run}/{core}"
+                "pactfs-step/{account}/{device:x}.{inode:x}/{job}/{run}/{core}"
             ))?)
         };
         let is_taken =

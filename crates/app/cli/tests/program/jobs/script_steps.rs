@@ -1,6 +1,8 @@
 //! What `srun` gives its steps.
 
-use super::script_runs::{AS_ADA, check_ends, read, rig, submit};
+use super::rig::Rig;
+use super::script_runs::{AS_ADA, check_ends, read, rig, submit, with_ada};
+use super::site_path::can_mount_as_root;
 use crate::support::eventually;
 
 /// Slurm 22.05.8 gives these names and contents.
@@ -248,4 +250,19 @@ sys.exit(fails)"#;
     let commands =
         format!("for how in fails succeeds; do srun --exclusive python3 -c '{step}' $how; done; srun --exclusive true");
     check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
+}
+
+#[test]
+fn an_exclusive_step_does_not_wait_for_one_of_another_cluster() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let [holder, other] = &[(); 2].map(|()| with_ada(Rig::without_accounts(1, 1)));
+    holder.arm("holding");
+    let id = submit(holder, "", "export -f failpoint; export LOCAL; srun --exclusive bash -c 'failpoint holding'");
+    holder.reach("holding");
+    assert_eq!(submit(other, "", "srun --exclusive true"), id);
+    check_ends(other, &id, &["JobState=COMPLETED"]);
+    holder.release("holding");
+    check_ends(holder, &id, &["JobState=COMPLETED"]);
 }
