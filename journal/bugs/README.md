@@ -182,6 +182,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [damaged-sort-spill-is-published](damaged-sort-spill-is-published.md) | A byte that changed on a worker's scratch disk was published |
 | [damaged-store-without-log-is-deleted](damaged-store-without-log-is-deleted.md) | A store that had been set aside was deleted unasked, if its log was lost too |
 | [dangling-link-among-one-tasks-outputs-is-published](dangling-link-among-one-tasks-outputs-is-published.md) | A link among one task's outputs was published though it dangled behind another |
+| [dangling-link-into-an-output-below-a-machine-folder](dangling-link-into-an-output-below-a-machine-folder.md) | A job published a dangling link if its output lay below a machine's folder |
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
 | [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder (open) |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |

@@ -115,6 +115,7 @@ fn without_climbs(target: PathBuf) -> PathBuf {
 }
 
 /// The absolute path outside the `output` that `link` leads to by way of the links among the `entries`, once those are published there.
+/// Failing that it is the first within the `output`, which may itself lie below one of the machine's folders.
 pub(crate) fn absolute_target(
     entries: &OutputEntries,
     link: &str,
@@ -123,6 +124,7 @@ pub(crate) fn absolute_target(
 ) -> Option<String> {
     let top = Vec::from_iter(output.names());
     let (mut at, mut names, mut links_followed) = (top.clone(), Vec::from_iter(link.rsplit('/')), 0);
+    let mut within = None;
     while let Some(name) = names.pop().filter(|_| links_followed <= LINKS_FOLLOWED_MAX) {
         match name {
             "" | "." => continue,
@@ -132,19 +134,19 @@ pub(crate) fn absolute_target(
         let entry = at.strip_prefix(&top[..]).and_then(|below| entries.get(&below.join("/")));
         let Some(OutputEntry::Link { target }) = entry else { continue };
         let destination = link_destination(site, target);
+        let whole = || Vec::from_iter([target.as_str()].into_iter().chain(names.iter().rev().copied())).join("/");
         if !target.starts_with('/') {
             at.pop();
         } else if Path::new(destination).starts_with(output.as_str()) {
+            within.get_or_insert_with(whole);
             at.clear();
         } else {
-            names.extend(target.rsplit('/'));
-            names.reverse();
-            return Some(names.join("/"));
+            return Some(whole());
         }
         names.extend(destination.rsplit('/'));
         links_followed += 1;
     }
-    None
+    within
 }
 
 fn mtime_ns(metadata: &Metadata) -> i64 {

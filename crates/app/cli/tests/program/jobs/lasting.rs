@@ -218,3 +218,20 @@ fn no_link_is_published_that_dangles_behind_another_or_after_many() {
     }
     rig.sh(&run("ln -s /usr a; ln -s a/bin b; ln -s b/env c; ln -s /out/job/a/bin d; ln -s ../job/a/bin/../bin/env e"));
 }
+
+#[test]
+fn no_link_is_published_that_dangles_within_an_output_below_a_machines_folder() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir -p /usr/local/pipeline");
+    let run = |target: &str| {
+        let command = format!("echo made > v2; ln -s /usr/local/pipeline/tool/{target} current");
+        let places = "name = 'job'\ninput = ['/in']\noutput = '/usr/local/pipeline/tool'";
+        let spec = format!("{places}\nmap = {{ outputs = ['*'], command = '{command}' }}");
+        std::fs::write(rig.scratch().join("job.toml"), spec).unwrap();
+        "pactfs job run job.toml"
+    };
+    check_says(&rig.refused(run("v3")), &["current is a link", "lead nowhere"]);
+    rig.sh(run("v2"));
+    assert_eq!(rig.sh("pactfs cat /usr/local/pipeline/tool/current"), "made\n");
+}
