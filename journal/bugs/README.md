@@ -807,6 +807,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
+| [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script failed for a write that its disk had lost before it began |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |

@@ -137,7 +137,11 @@ impl Supervision {
 
     fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
         let disks = DiskWatch::new(launch);
-        self.answer(Ok(disks.open_others()))?;
+        let others = disks.open_others();
+        if launch.batch.as_ref().is_some_and(|batch| !batch.is_atomic) {
+            others.iter().for_each(crate::writeback::WritebackCheck::forget_earlier_losses);
+        }
+        self.answer(Ok(others))?;
         let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
                 self.tripwire.aim_at(command);
