@@ -718,6 +718,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
 | [replayed-copy-from-a-deleted-snapshot-commits-nothing](replayed-copy-from-a-deleted-snapshot-commits-nothing.md) | A copy from a snapshot could be confirmed though it had copied nothing |
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
+| [requeued-script-completes-on-zeros-that-its-disk-lost](requeued-script-completes-on-zeros-that-its-disk-lost.md) | A requeued script completed on zeros that its disk gave it |
 | [restart-forgets-known-rot](restart-forgets-known-rot.md) | After a restart, `wait-safe` passed a copy that `fsck` had found corrupt |
 | [restart-lets-unread-copies-displace-good-ones](restart-lets-unread-copies-displace-good-ones.md) | A datanode that restarts while it reads what it brought back has good copies deleted for unread ones |
 | [restart-of-roomy-datanodes-sheds-the-snapshots](restart-of-roomy-datanodes-sheds-the-snapshots.md) | A restart of the datanodes that had room cost the scheduled snapshots |

@@ -10,4 +10,6 @@
 
 **Cost.** The failure of a task that has written files is reported once its disks have been synced.
 
+**Tried since.** An independent test found bugs only in [the scripts' half of this change](script-commits-zeros-that-its-scratch-disk-lost.md), and one cost that tasks share.
+
 **Found by.** An independent test of the fixes to jobs and batch scripts.

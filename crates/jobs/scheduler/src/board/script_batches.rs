@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use pactfs_job_api::scripts::{ScriptAction, ScriptId, ScriptOrder, ScriptState};
+use pactfs_job_api::scripts::{ScriptAction, ScriptId, ScriptOrder, ScriptState, ScriptVerdict};
 use pactfs_types::Identity;
 use pactfs_types::delegation::JobSecret;
 
@@ -39,6 +39,16 @@ impl Board {
             let script = table.script(id);
             let (event, grant) = match (&run.ending, script.grant) {
                 (Some(ending), Some(grant)) => {
+                    // Its next run might take wrong bytes for finished work. This is an event of its own, since every release
+                    // must make the same of a log.
+                    if script.state == ScriptState::Completing
+                        && script.is_requeuing
+                        && matches!(ending.verdict, ScriptVerdict::Failed(_))
+                        && !table.submission(id).spec.atomic
+                    {
+                        let action = ScriptAction::Cancel;
+                        drafts.push(ScriptEvent::Acted { nonce: random(), action, scripts: vec![id] }.into());
+                    }
                     (ScriptEvent::Ended { script: id, ending: ending.clone(), has_won: false }, grant)
                 }
                 (None, None) if script.state == ScriptState::Pending && !script.is_held => {

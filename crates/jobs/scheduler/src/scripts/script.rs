@@ -24,7 +24,7 @@ pub(crate) struct ScriptRecord {
     pub state: ScriptState,
     pub is_held: bool,
     /// While it is completing: whether it is to run again. Otherwise it has been cancelled.
-    is_requeuing: bool,
+    pub is_requeuing: bool,
     /// It is also the number of its current run, or of its next.
     pub restarts: u32,
     pub losses: u32,

@@ -120,6 +120,12 @@ fn an_atomic_script_that_fails_after_a_lost_write_is_not_blamed() {
 }
 
 #[test]
+fn a_script_whose_disk_has_lost_a_write_is_not_run_again_though_it_was_requeued() {
+    let last_command = "[ $SLURM_RESTART_COUNT ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
+    check_script_that_loses_a_write("disk", "--requeue", last_command, "JobState=CANCELLED");
+}
+
+#[test]
 fn a_script_does_not_fail_for_a_write_that_was_lost_before_it_began() {
     if !can_mount_as_root() {
         return;
