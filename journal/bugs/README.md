@@ -231,9 +231,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
+| [exclusive-retry-overlaps-a-nested-steps-tool](exclusive-retry-overlaps-a-nested-steps-tool.md) | An exclusive step's retry overlaps a tool of a step within it (open) |
 | [exclusive-retry-overlaps-a-pythons-subprocess](exclusive-retry-overlaps-a-pythons-subprocess.md) | A killed exclusive step's tool wrote over its retry's result |
 | [exclusive-retry-overlaps-a-tool-in-its-own-session](exclusive-retry-overlaps-a-tool-in-its-own-session.md) | A killed exclusive step's tool in its own session writes over its retry's result (open) |
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
+| [exclusive-retry-waits-for-a-failed-pythons-helper](exclusive-retry-waits-for-a-failed-pythons-helper.md) | An exclusive step waits for good for a failed Python step's helper (open) |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
 | [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |
 | [exclusive-steps-of-two-clusters-share-cores](exclusive-steps-of-two-clusters-share-cores.md) | Exclusive steps of two clusters on one machine waited for each other |
@@ -388,6 +390,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file](job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file.md) | A job is stale by a later job's `chmod` of a file that it read in a snapshot (open) |
 | [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job was stale by its own `chmod` behind a link or a rename |
+| [job-is-stale-by-its-own-chmod-behind-a-replaced-link](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) | A job is stale by its own `chmod` behind a link that was made afresh (open) |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-calls-revoked-attempts-committed](job-logs-calls-revoked-attempts-committed.md) | `job logs` shows attempts as committed whose work was thrown away (open) |
@@ -585,6 +588,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-appender-gives-an-opener-a-stale-descriptor](own-appender-gives-an-opener-a-stale-descriptor.md) | A program that opens a file and writes at once gets `ESTALE`, if its own mount and another append (open) |
+| [own-chmod-hides-a-refusal-in-a-snapshot](own-chmod-hides-a-refusal-in-a-snapshot.md) | A job's own `chmod` hides a refusal that it met in a snapshot (open) |
 | [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hid another's of what it read in a snapshot |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |

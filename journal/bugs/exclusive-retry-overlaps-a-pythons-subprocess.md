@@ -17,4 +17,6 @@ No cores are freed sooner than before, which is where [two earlier changes](excl
 
 **Cost.** A failed step's cores are free some milliseconds later. If it has left an endless helper in its session, the next exclusive step waits for that, as it already did for one that kept its descriptors.
 
+**Tried since.** An independent test found that it [misses a step within a step](exclusive-retry-overlaps-a-nested-steps-tool.md), and that [its cost is a bug](exclusive-retry-waits-for-a-failed-pythons-helper.md), though a lesser one. Both are open.
+
 **Found by.** An independent test of the last mends of 0.7.0. 0.6.0 has it too.

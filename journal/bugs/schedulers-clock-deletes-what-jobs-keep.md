@@ -17,6 +17,8 @@ A replaced output's folder names its time unless that is the default, since its 
 **Test.** `replaced_outputs_and_failed_work_last_their_time_whatever_the_clocks_say`, and `the_next_scheduler_goes_on_counting_without_the_time_in_between`.
 
 **Cost.** One small commit in ten minutes while anything is kept. Time with no scheduler does not count, and each takeover adds up to twenty minutes. Before `finalize`, and beyond 8,192 things, a takeover starts the count again.
-What an earlier release has kept is counted from the upgrade, and a replaced output of its is known to last only a day. [The history of jobs](schedulers-clock-forgets-ended-jobs.md) still goes by dates.
+What an earlier release has kept is counted from the upgrade, and a replaced output of its is counted for a day, whatever its `keep_replaced`. [The history of jobs](schedulers-clock-forgets-ended-jobs.md) still goes by dates.
+
+**Tried since.** An independent test of the fixes reported no bug in this one.
 
 **Found by.** An independent test of the core and of jobs, which gave each node a clock of its own.

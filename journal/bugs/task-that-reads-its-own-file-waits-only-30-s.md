@@ -10,4 +10,6 @@
 
 **Cost.** If the holders are gone for good, such a task is begun again after 15 minutes, and not 30 s.
 
+**Tried since.** An independent test of the fixes reported no bug in this one.
+
 **Found by.** An independent test of the fixes to jobs and batch scripts.

@@ -1,0 +1,11 @@
+# A job is stale by its own `chmod` behind a link that was made afresh (open)
+
+**Showed.** A link had been removed and made again since a snapshot. A task read through it with `--at` and set the mode of the file, and the job was stale. It is so too if a folder above has been replaced, or if the task opens a closed folder.
+
+**Cause.** A job's own change counts only if every inode on the way is within reach at its start and at its end.
+
+**Fix.** None has been tried. It came with [a fix for a wrong answer](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md), which stays.
+
+**Test.** [A script](../../bugs/open/job-is-stale-by-its-own-chmod-behind-a-replaced-link).
+
+**Found by.** An independent test of the fixes to jobs and batch scripts.
