@@ -583,6 +583,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [open-file-loses-its-name](open-file-loses-its-name.md) | An open file went stale though nobody had touched its name |
 | [open-file-stays-stale](open-file-stays-stale.md) | An open file could keep its old bytes for good |
 | [open-folders-empty-anothers-listing](open-folders-empty-anothers-listing.md) | One task's open folders made another's glob of `data` come out empty |
+| [opener-beside-appenders-jams-a-file](opener-beside-appenders-jams-a-file.md) | An `open` for writing beside two appenders jammed a file for `--timeout` |
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |

@@ -10,6 +10,6 @@
 
 **Test.** `mount::recalls::programs_of_two_mounts_that_open_a_file_and_write_at_once_are_not_refused`. It counted 11 refusals in 600 without the fix.
 
-**Retested.** An independent test found the fix incomplete: [appenders of the opener's own mount still outdate it](own-appender-gives-an-opener-a-stale-descriptor.md). The test above has no appender, and counts a refusal only after an open of under 0.1 s. An older deadlock, `opener-beside-appenders-jams-a-file`, showed 15 times with the fix and 3 times without, under the same load.
+**Retested.** An independent test found the fix incomplete: [appenders of the opener's own mount still outdate it](own-appender-gives-an-opener-a-stale-descriptor.md). The test above has no appender, and counts a refusal only after an open of under 0.1 s. It probably also made [an older deadlock](opener-beside-appenders-jams-a-file.md) more frequent, which is now fixed.
 
 **Found by.** Trying plain uses of [another fix](reopening-program-starves-a-writer.md).

@@ -187,18 +187,35 @@ impl Tree {
 
     /// Edits through one mount keep their order, so a node begins a layer only once the file's other nodes have committed
     /// theirs. A node that has begun one waits for no other. Nor do we wait for the door, but only for the seal that it brings.
+    ///
+    /// Nor does a secured node wait, even if an open secures it meanwhile. The others' commits then wait for it, and it can
+    /// neither take its opener's writes nor give way while our caller holds the kernel's lock on it.
     pub async fn succeed_other_versions<'n>(
         self: &Arc<Self>,
         node: &'n Node,
         thread: Option<u32>,
     ) -> Result<Option<MutexGuard<'n, ()>>> {
-        let has_begun = {
+        let has_begun = || {
             let state = node.state.lock();
             state.open.is_some() || state.is_secured || state.is_private
         };
-        if has_begun {
+        if has_begun() {
             return Ok(None);
         }
+        let begins = async {
+            while !has_begun() {
+                tokio::time::sleep(SEAL_LOOK_GAP).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            succession = self.await_succession(node, thread) => succession.map(Some),
+            () = begins => Ok(None),
+        }
+    }
+
+    /// It may be dropped at any time. The commits that it has begun then go on.
+    async fn await_succession<'n>(self: &Arc<Self>, node: &'n Node, thread: Option<u32>) -> Result<MutexGuard<'n, ()>> {
         let (succession, began) = (node.shared.succession.lock().await, Instant::now());
         for other in self.versions_of(node).into_iter().filter(|other| other.number != node.number) {
             // A secured node's writes come first anyway, since our commit waits for its lease.
@@ -210,13 +227,14 @@ impl Tree {
                 continue;
             }
             self.await_seal(&other, thread, self.timeout.saturating_sub(began.elapsed())).await;
-            if let Err(fault) = self.commit(&other).await
+            let (tree, due) = (self.clone(), other.clone());
+            if let Err(fault) = tokio::spawn(async move { tree.commit(&due).await }).await.unwrap_or(Err(FuseError::IO))
                 && other.state.lock().is_dirty()
             {
                 return Err(fault);
             }
         }
-        Ok(Some(succession))
+        Ok(succession)
     }
 
     /// For a caller that may hold a lock which the door needs. Returns false if the open layer is still open after `time`.
