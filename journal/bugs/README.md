@@ -56,6 +56,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [batch-takes-txid-for-no-label](batch-takes-txid-for-no-label.md) | A `batch` request that had `txid` in place of `txn` committed by itself |
 | [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md) | Block ids could come again if the clock was rolled back with the namenodes |
 | [blocks-does-not-join-its-transaction](blocks-does-not-join-its-transaction.md) | `pactfs blocks` read outside the transaction that it was run under |
+| [blocks-names-no-datanode-in-a-transaction](blocks-names-no-datanode-in-a-transaction.md) | `pactfs blocks` names no datanode for its transaction's own blocks (open) |
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
@@ -186,6 +187,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
 | [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder (open) |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
+| [datanode-outage-refuses-a-user-with-snapshots](datanode-outage-refuses-a-user-with-snapshots.md) | An outage of the datanodes refused a user on a roomy cluster |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
 | [dead-datanode-and-failover-stop-shedding](dead-datanode-and-failover-stop-shedding.md) | A dead datanode and a failover stopped all shedding |
@@ -215,6 +217,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
+| [draining-datanode-lets-snapshots-fill-the-disks](draining-datanode-lets-snapshots-fill-the-disks.md) | A drained datanode that still runs lifts the bound on a user's snapshots (open) |
 | [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
@@ -242,6 +245,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
 | [export-destroys-good-copy-on-failing-disk](export-destroys-good-copy-on-failing-disk.md) | An export to a failing disk destroyed the good copy |
+| [export-exits-1-after-making-folders](export-exits-1-after-making-folders.md) | `export` exits 1 after it has made folders (open) |
 | [export-fails-on-a-top-that-it-has-closed](export-fails-on-a-top-that-it-has-closed.md) | An export failed on a top that it had closed itself |
 | [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
@@ -266,6 +270,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
 | [failover-refuses-a-user-on-a-roomy-cluster](failover-refuses-a-user-on-a-roomy-cluster.md) | A restart or a failover had a user refused for their snapshots, on a cluster with room |
 | [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolonged a dead mount's lease |
+| [failovers-stop-a-schedule-after-a-wrong-clock](failovers-stop-a-schedule-after-a-wrong-clock.md) | After a wrong clock, restarts keep a schedule from making any snapshot (open) |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |
@@ -783,6 +788,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rollback-that-no-datanode-heard-of](rollback-that-no-datanode-heard-of.md) | A rollback that no running datanode can tell of raises no alarm (open) |
 | [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reused ids |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
+| [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |

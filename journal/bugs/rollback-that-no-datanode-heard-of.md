@@ -23,6 +23,9 @@ None of these was built:
 | Have datanodes sync beforehand that commits may follow. | That is on their disks in the first run too, so every power cut would raise the alarm. |
 | Notice that a namenode's files are copies, by their inodes and times of birth. | It misses a disk's snapshot. It also raises the alarm when folders are moved to new disks, or the newer ones are copied back, where nothing is lost. |
 
+An independent reading accepted that argument, but not its conclusion. It shows that a commit must wait for some other disk, and not that no fix is possible.
+It found no promise that `rm` works with the datanodes down, and a majority of three or five named witnesses, or of arbiters with disks, would serve both commits and cold starts. So this can be fixed at a cost, and that has not been attempted.
+
 **Test.** [A script](../../bugs/open/rollback-that-no-datanode-heard-of).
 
 **Found by.** The design of [witnesses](../witnesses.md).

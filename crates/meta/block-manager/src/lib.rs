@@ -420,12 +420,14 @@ impl BlockManager {
         Some((space, has_room))
     }
 
-    /// The space of the datanodes that report, and the free bytes that others may soon bring back: any number, if one's room
+    /// The space of the datanodes that report, and the free bytes that others may bring back: any number, if one's room
     /// is not known. `None` while a new coordinator has yet to hear some datanode, or to find it silent.
     pub fn space_and_room_to_return(&self) -> Option<(pactfs_types::block_manager::Space, u64)> {
         let registry = self.registry.read();
         registry.require_all_heard().ok()?;
-        let away = registry.all().filter(|it| !it.is_live() && !it.row.draining && !it.row.written_off);
+        // A write waits even for those that are written off, if it cannot be made without them.
+        let is_outage = registry.all().filter(|it| it.is_live()).count() < pactfs_types::config::COPIES_MIN.into();
+        let away = registry.all().filter(|it| !it.is_live() && !it.row.draining && (is_outage || !it.row.written_off));
         let free_bytes = away.map(|it| it.last_room().map_or(u64::MAX, |room| room.free_bytes));
         Some((self.admin.space_in(&registry), free_bytes.fold(0, u64::saturating_add)))
     }

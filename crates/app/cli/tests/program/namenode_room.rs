@@ -172,10 +172,16 @@ fn a_user_is_not_stopped_for_his_snapshots_while_the_datanodes_that_have_room_ar
     let roomy = ["dn1", "dn2", "dn3"];
     roomy.iter().for_each(|name| cluster.kill(name).unwrap());
     eventually("they are missed", || cluster.json("df")["free_bytes"].as_u64().unwrap() < 8 << 20);
-    for _ in 0..3 {
-        let refusal = cluster.try_sh("echo more | pactfs --cluster bob.toml put - /small --timeout 1s").stderr;
-        assert!(!refusal.contains("removed or overwritten"), "{refusal}");
-    }
+    let check_he_is_not_blamed = || {
+        for _ in 0..3 {
+            let refusal = cluster.try_sh("echo more | pactfs --cluster bob.toml put - /small --timeout 1s").stderr;
+            assert!(!refusal.contains("removed or overwritten"), "{refusal}");
+        }
+    };
+    check_he_is_not_blamed();
+    let is_written_off = |name| cluster.try_sh(&format!("grep 'is written off.*={name}' cluster/logs/nn?.log")).code;
+    eventually("they are written off", || roomy.iter().all(|name| is_written_off(name) == Some(0)));
+    check_he_is_not_blamed();
     roomy.iter().for_each(|name| cluster.start(name).unwrap());
     cluster.sh("echo more | pactfs --cluster bob.toml put - /small");
     cluster.sh("pactfs cluster down --dir cluster; umount --lazy cluster/dn4");
