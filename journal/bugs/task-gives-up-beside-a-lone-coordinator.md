@@ -1,14 +1,15 @@
-# A task gives up its commit while the coordinator is left alone (open)
+# A task gave up its commit while the coordinator was left alone
 
-**Showed.** The two namenodes that were not the coordinator were killed. A task that ended meanwhile gave up its commit after about 41 s, and ran again when they were back. With the coordinator among the dead, it waited. Only work is lost.
+**Showed.** The two namenodes that were not the coordinator were killed. A task that ended meanwhile gave up its commit after about 41 s, and ran again when they were back. With the coordinator among the dead, it waited. 0.6.0 does so too.
 
-**Cause.** A worker's timeouts stand still only while no scheduler serves it. A lone coordinator still answers reads, which is all that the scheduler needs. So the worker takes "too few name-replicas can write" for trouble of its own.
+**Cause.** A worker's timeouts stood still only while no scheduler served it. A lone coordinator still answers reads, which is all that the scheduler needs. So the worker took "too few name-replicas can write" for trouble of its own.
 
-**Fix.** The refusal itself is no proof of an outage. A coordinator that is cut off and replaced refuses in the same words, so a worker that reached only that one would hold its tasks for good.
+**Fix.** A worker that has had nothing but refusals for 3 s asks the coordinator for its status. If that confirms its reign and cannot write, the worker's calls get their time anew.
 
-One fix was written, but left out because the job tests had not been run on it. In `CoordinatorLink::call`, a worker that has had nothing but refusals for 3 s asks the coordinator for its status.
-If that `is_confirmed` and is not `writable`, it counts as having been served. No format changes.
+Taking the refusal itself for proof was rejected. A coordinator that is cut off and replaced refuses in the same words, so a worker that reached only that one would hold its tasks for good.
 
-**Test.** [A script](../../bugs/open/task-gives-up-beside-a-lone-coordinator).
+**Test.** `a_task_waits_to_commit_while_the_coordinator_is_left_alone`.
+
+**Cost.** In such an outage each worker asks for the status every 3 s.
 
 **Found by.** An independent test of jobs through long outages.

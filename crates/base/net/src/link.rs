@@ -37,6 +37,8 @@ const AWAIT_REIGN_TIME: Duration = Duration::from_secs(1);
 const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
 /// A link that waits out [`Outages`] gives no call less time than this, since news of one takes some seconds.
 const OUTAGE_NOTICE: Duration = Duration::from_secs(10);
+/// How often such a link asks a coordinator that serves it nothing whether that is an outage.
+const OUTAGE_INQUIRY_GAP: Duration = Duration::from_secs(3);
 /// Where the back-off begins: at up to 16 ms.
 const BACKOFF_START: u32 = 4;
 
@@ -67,6 +69,7 @@ struct Link {
     stretch: u32,
     last_served: Mutex<Option<Instant>>,
     outages: Option<Outages>,
+    last_inquiry: Mutex<Option<Instant>>,
     /// When a call that had been kept waiting for long was last answered.
     last_held_up: Mutex<Option<Instant>>,
     moved: Notify,
@@ -130,6 +133,7 @@ impl CoordinatorLink {
             stretch,
             last_served: Mutex::default(),
             outages,
+            last_inquiry: Mutex::default(),
             last_held_up: Mutex::default(),
             moved: Notify::new(),
             searches: Default::default(),
@@ -212,7 +216,10 @@ impl CoordinatorLink {
                     return Ok((reign, response));
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(LinkError::Failed(error)),
-                Ok(Err(Refusal::Busy(why))) => why,
+                Ok(Err(Refusal::Busy(why))) => {
+                    self.inquire_about_outage(name, began);
+                    why
+                }
                 Ok(Err(Refusal::NotCoordinator)) => {
                     format!("{name} is no longer the coordinator, and nobody else is yet")
                 }
@@ -243,6 +250,28 @@ impl CoordinatorLink {
         });
         let why = format!("{}; `pactfs status` says what is missing", trouble.trim_end_matches('.'));
         Err(if possibly_sent { LinkError::GaveUp(why) } else { LinkError::NotSent(why) })
+    }
+
+    /// A coordinator that is left alone serves a scheduler's reads, so [`Outages`] does not tell of it, but it refuses even
+    /// renewals. So does one that has been replaced unawares, and only the first can confirm its reign.
+    fn inquire_about_outage(&self, coordinator: NodeName, call_began: Instant) {
+        if self.0.outages.is_none() {
+            return;
+        }
+        let (now, mut last_inquiry) = (self.0.host.now(), self.0.last_inquiry.lock());
+        let news = [Some(call_began), *self.0.last_served.lock(), *last_inquiry];
+        if news.into_iter().flatten().any(|at| now < at + OUTAGE_INQUIRY_GAP) {
+            return;
+        }
+        *last_inquiry = Some(now);
+        drop(last_inquiry);
+        let link = self.clone();
+        self.0.vital_host.detach(async move {
+            let answer = link.call_one(coordinator, &Request::Status, OUTAGE_NOTICE).await;
+            if matches!(answer, Ok(Response::Status(status)) if status.is_confirmed && !status.writable) {
+                *link.0.last_served.lock() = Some(link.0.host.now());
+            }
+        });
     }
 
     /// Sends `request` once to every namenode, coordinator or not.

@@ -1,4 +1,4 @@
-//! For an attempt, an outage of the datanodes is a wait. A block that is lost is a failure.
+//! For an attempt, an outage of the datanodes or namenodes is a wait. A block that is lost is a failure.
 
 use std::time::Duration;
 
@@ -61,6 +61,25 @@ fn nor_does_it_if_the_task_reads_back_its_own_file() {
     holders.iter().for_each(|datanode| rig.restart(datanode));
     rig.sh("pactfs job wait reader");
     assert_eq!((rig.status("reader").attempts, rig.output("reader")), (1, rig.sh("pactfs cat /reference | cksum")));
+}
+
+#[test]
+fn a_task_waits_to_commit_while_the_coordinator_is_left_alone() {
+    let rig = Rig::with(ClusterShape { namenodes: 3, arbiters: 2, ..Rig::settings(1, 1) });
+    rig.put("/in", "x\n");
+    let _worker = rig.impatient_worker("20s");
+    let stage = format!("duplicates = false\nmap.command = '''{FAILPOINT}; cat; failpoint ending'''");
+    rig.arm("ending");
+    rig.sh(&format!("pactfs job submit {} && pactfs admin wait-safe", rig.spec("writer", "/in", &stage)));
+    rig.reach("ending");
+    let (coordinator, mut others) = (rig.holder_of("coordinator"), rig.nodes(Role::Namenode));
+    others.retain(|namenode| *namenode != coordinator);
+    others.iter().for_each(|namenode| rig.kill(namenode).unwrap());
+    rig.release("ending");
+    std::thread::sleep(Duration::from_secs(40));
+    others.iter().for_each(|namenode| rig.restart(namenode));
+    rig.sh("pactfs job wait writer");
+    assert_eq!((rig.status("writer").attempts, &rig.output("writer")[..]), (1, "x\n"));
 }
 
 #[test]
