@@ -67,6 +67,5 @@ Two new costs are likely parts of it: a commit of blocks [waits for a datanode's
 - On a slow link a commit's mark shares the connection of the same client's upload, and waited a second for it.
 - Cutting files to one byte hides what snapshots keep from its owner's bound, perhaps until compaction.
 - A cold start does not wait for a silent datanode that its old rows call draining. A passing read error while the audit log is thinned may turn a segment into a gap.
-- `cp --at` of a tree with two copies into a folder with four can give two, where 0.6.0 gave four.
-- An export to a top of mode 111 or 311 exits 3 without root's rights, and another user's stale token can block an export. 0.6.0 did neither.
+- `cp --at` of a tree with two copies gives two in its own folder with four, where 0.6.0 gave four.
 - Spark's dynamic overwrite drops a partition's own group and copies.
