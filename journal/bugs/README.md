@@ -819,7 +819,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
-| [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script failed for a write that its disk had lost before it began |
+| [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began (open) |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
@@ -924,8 +924,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-overwrite-of-a-linked-table-loses-a-partition](spark-overwrite-of-a-linked-table-loses-a-partition.md) | A Spark overwrite of a table at a link lost a partition |
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
-| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` got part of the new table |
 | [spark-pattern-reads-an-overwritten-table-as-empty](spark-pattern-reads-an-overwritten-table-as-empty.md) | A Spark pattern read an overwritten table as empty |
+| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` got part of the new table |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |

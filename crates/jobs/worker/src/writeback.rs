@@ -2,13 +2,13 @@
 //!
 //! The kernel writes a file back long after `write` has returned. If that fails and the pages are dropped, the file may read as
 //! zeros with no error, for the command and for us. The command may have removed the file by then, so only the whole filesystem can be
-//! asked: `syncfs` reports each such failure since its descriptor was opened, and also an earlier one that no `syncfs` has reported yet.
+//! asked: `syncfs` reports each such failure since its descriptor was opened.
 //!
 //! Tasks and scripts have two such disks: that of their own folder, and that of their `TMPDIR`.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,16 +39,6 @@ impl WritebackCheck {
             other_disks: Mutex::default(),
             has_writes: AtomicBool::new(false),
         }))
-    }
-
-    /// For a command that is not run again after a loss, and so must not hear of one from before its time. It blocks.
-    pub fn forget_earlier_losses(disk: impl AsFd) {
-        _ = rustix::fs::syncfs(disk);
-    }
-
-    /// Its own folder.
-    pub fn folder(&self) -> &File {
-        &self.folder
     }
 
     /// Each must have been opened before the command started.

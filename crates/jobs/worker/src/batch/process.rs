@@ -73,14 +73,9 @@ impl PreparedRun {
         scheduler: ScriptClient,
     ) -> AttemptResult<Self> {
         let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
-        let is_atomic = run.status.spec.atomic;
         let making = host.blocking(move || {
             let home = folder.script_home(id)?;
-            let writeback = WritebackCheck::begin(&home.folder.path)?;
-            if !is_atomic {
-                WritebackCheck::forget_earlier_losses(writeback.folder());
-            }
-            io::Result::Ok((writeback, home, folder.script_folder(id, &content)?))
+            io::Result::Ok((WritebackCheck::begin(&home.folder.path)?, home, folder.script_folder(id, &content)?))
         });
         let (folders, site) = tokio::join!(making, client.site());
         let ((writeback, home, (control, script)), site) = (folders?, site?.unwrap_or_default());

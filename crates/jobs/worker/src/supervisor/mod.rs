@@ -137,11 +137,7 @@ impl Supervision {
 
     fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
         let disks = DiskWatch::new(launch);
-        let others = disks.open_others();
-        if launch.batch.as_ref().is_some_and(|batch| !batch.is_atomic) {
-            others.iter().for_each(crate::writeback::WritebackCheck::forget_earlier_losses);
-        }
-        self.answer(Ok(others))?;
+        self.answer(Ok(disks.open_others()))?;
         let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
                 self.tripwire.aim_at(command);

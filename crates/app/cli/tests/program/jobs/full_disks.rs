@@ -73,15 +73,12 @@ fn a_task_that_fails_after_its_disk_has_lost_a_write_is_not_blamed() {
 const LOSING_A_WRITE: &str = "head -c 32M /dev/urandom > $TMPDIR/step; sync $TMPDIR/step; rm $TMPDIR/step";
 
 /// The disk has less room than it claims, so its writes fail only when the kernel writes them back.
-fn thin_disk_at(folder: &str) -> String {
-    format!(
+fn worker_with_thin_disk(rig: &Rig, folder: &str) -> Option<Killed> {
+    let mounting = format!(
         "mkdir -p thin {folder}; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
         mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image {folder}"
-    )
-}
-
-fn worker_with_thin_disk(rig: &Rig, folder: &str) -> Option<Killed> {
-    worker_on(rig, &thin_disk_at(folder))
+    );
+    worker_on(rig, &mounting)
 }
 
 fn check_lost_write_is_noticed(thin_folder: &str, command: &str) {
@@ -123,23 +120,6 @@ fn an_atomic_script_that_fails_after_a_lost_write_is_not_blamed() {
 fn a_script_whose_disk_has_lost_a_write_is_not_run_again_though_it_was_requeued() {
     let last_command = "[ $SLURM_RESTART_COUNT ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
     check_script_that_loses_a_write("disk", "--requeue", last_command, "JobState=CANCELLED");
-}
-
-#[test]
-fn a_script_does_not_fail_for_a_write_that_was_lost_before_it_began() {
-    if !can_mount_as_root() {
-        return;
-    }
-    for folder in ["disk", "temporary"] {
-        let rig = with_ada(Rig::without_accounts(1, 1));
-        let losing =
-            format!("head -c 32M /dev/urandom > {folder}/other; sync {folder}/other || touch lost; rm {folder}/other");
-        let mounting = format!("{}; {losing}; mount -o remount,size=200m thin", thin_disk_at(folder));
-        let Some(_worker) = worker_on(&rig, &mounting) else { return };
-        let flags = format!("--export=ALL,TMPDIR={}/temporary", rig.scratch().display());
-        check_ends(&rig, &submit(&rig, &flags, "echo made > $TMPDIR/step"), &["JobState=COMPLETED"]);
-        assert!(rig.scratch().join("lost").exists());
-    }
 }
 
 fn check_script_that_loses_a_write(thin_folder: &str, flags: &str, last_command: &str, state: &str) {
