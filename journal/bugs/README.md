@@ -30,6 +30,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [answered-put-still-queued](answered-put-still-queued.md) | A datanode said that a put which it had answered was still queued |
 | [append-after-overwrite-fails-readers](append-after-overwrite-fails-readers.md) | An append after another client's overwrite fails its mount's readers (open) |
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
+| [append-outlives-a-later-truncation](append-outlives-a-later-truncation.md) | An append outlives a later truncation (open) |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
 | [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |
 | [arrows-destructor-within-a-call-saves-half-a-file](arrows-destructor-within-a-call-saves-half-a-file.md) | A destructor of Arrow's that runs within a call saves half a file (open) |
@@ -489,6 +490,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
+| [lost-workers-script-keeps-zeros](lost-workers-script-keeps-zeros.md) | A lost worker's script keeps the zeros of a lost write (open) |
 | [lost-write-to-a-nameless-file-is-missed](lost-write-to-a-nameless-file-is-missed.md) | An attempt committed though its disk had lost a write to a file with no name |
 | [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
@@ -501,6 +503,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [make-keeps-a-target-that-was-closed-late](make-keeps-a-target-that-was-closed-late.md) | `make` keeps a target that was closed after its source was edited (open) |
 | [make-misses-a-write-that-commits-later](make-misses-a-write-that-commits-later.md) | `make` and `tar -g` missed a write that committed after they had run |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
+| [many-links-within-an-output-fail-a-machine-link](many-links-within-an-output-fail-a-machine-link.md) | Many absolute links within an output fail a sound link to the machine (open) |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
 | [mapped-stores-are-lost-in-silence-beside-another-mount](mapped-stores-are-lost-in-silence-beside-another-mount.md) | Half of a file that two mounts had mapped was lost in silence |
@@ -589,6 +592,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [open-file-stays-stale](open-file-stays-stale.md) | An open file could keep its old bytes for good |
 | [open-folders-empty-anothers-listing](open-folders-empty-anothers-listing.md) | One task's open folders made another's glob of `data` come out empty |
 | [opener-beside-appenders-jams-a-file](opener-beside-appenders-jams-a-file.md) | An `open` for writing beside two appenders jammed a file for `--timeout` |
+| [opener-swaps-one-threads-appends](opener-swaps-one-threads-appends.md) | An opener swaps one thread's appends (open) |
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |

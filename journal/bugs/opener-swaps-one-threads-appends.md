@@ -1,0 +1,13 @@
+# An opener swaps one thread's appends (open)
+
+**Showed.** One thread appended through an old descriptor and then through a new one, while another opened the file `r+`. Every call succeeded, and the second append landed first. Under load about 1 append in 100 was out of order, and none without the opener.
+
+**Cause.** `succeed_other_versions` does not wait for an older node once an `open` for writing has secured the newer one, and `must_wait_for_sibling` then puts the older append last. That always held for a call that came after the `open`. Since [the jam was fixed](opener-beside-appenders-jams-a-file.md) it holds for one that was waiting too, which used to fail with `EBUSY`.
+
+**Fix.** None was tried. An `open` could commit the older nodes after it has the lease and before it secures its node.
+
+We keep the fix to the jam, which only widens this. Under load 15 of 1,766 appends were out of order with it, and 15 of 1,799 without; with outages, 11 against 3.
+
+**Test.** [A script](../../bugs/open/opener-swaps-one-threads-appends).
+
+**Found by.** An independent test of the fix to that jam.
