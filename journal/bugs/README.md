@@ -921,6 +921,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-filtered-query-sees-half-an-insert](spark-filtered-query-sees-half-an-insert.md) | A Spark query with a filter on a partition saw half of an INSERT |
+| [spark-insert-waits-for-its-own-notice](spark-insert-waits-for-its-own-notice.md) | Spark's insert of a new partition waited a minute for its own notice |
 | [spark-multi-insert-leaves-no-notice](spark-multi-insert-leaves-no-notice.md) | A Spark statement of several inserts left no notice |
 | [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age (open) |
 | [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |
@@ -929,7 +930,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
 | [spark-pattern-reads-an-overwritten-table-as-empty](spark-pattern-reads-an-overwritten-table-as-empty.md) | A Spark pattern read an overwritten table as empty |
-| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` got part of the new table |
+| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` gets part of the new table (open) |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |

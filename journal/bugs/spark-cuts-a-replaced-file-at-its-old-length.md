@@ -4,13 +4,11 @@
 
 **Cause.** Spark splits each file by the length in its listing, which a table or DataFrame keeps. Its own overwrites give new names, so that a stale reader fails.
 
-**Fix.** As each query is planned, the driver compares every listed file's length and time with the present ones, and fails if they differ.
+**Tried and undone.** In `02f9158c` the driver compared every listed file's length and time with the present ones as each query was planned, and failed if they differed. That mended the case above.
+But an independent test showed that Spark plans cached queries anew just after a write, so that an `INSERT` committed and then failed. A `touch` also ended a stream, and a file that had grown failed queries of other partitions.
 
-**Still open** if the file is replaced after the planning: while the query runs, or before `collect` is called again on one DataFrame, which keeps its plan.
-A task opens the file by its path alone, so our filesystem cannot tell which version was listed. Left to try: wrapping each format's reader, which does get the listed length. Spark matches formats by class, so that would cost Parquet's faster reader.
+**Left to try.** Listing again in place of failing. Either misses a file that is replaced after the planning, since a task opens it by its path alone. Each format's reader does get the listed length, but Spark matches formats by class, so wrapping one would cost Parquet's faster reader.
 
-**Cost.** A `stat` of each listed file for each query. A kept table or DataFrame now fails if one of its files has only grown or been touched, where it read the old part.
-
-**Test.** `test_a_query_fails_if_a_listed_file_has_been_replaced` failed without the fix. `test_a_planned_query_does_not_cut_a_replaced_file_at_its_old_length` is expected to fail.
+**Test.** `test_a_query_does_not_cut_a_replaced_file_at_its_old_length` is expected to fail.
 
 **Found by.** An independent test of the clients and connectors.

@@ -1,4 +1,4 @@
-# A Spark query beside `saveAsTable` got part of the new table
+# A Spark query beside `saveAsTable` gets part of the new table (open)
 
 **Showed.** Rows 10 and 20 were overwritten by 21 and 31. Between the commit and the catalog's update a query gave 21 alone: the new files in the old partitions.
 
@@ -7,7 +7,10 @@
 **Fix.** An overwrite of a table's own folder commits a notice, and removes it once the entries have been swapped. Its own thread does not wait for that, since Spark plans cached queries anew on it.
 A query that was analysed before the swap still has the old columns, as a kept DataFrame does.
 
-**Test.** `test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog` failed without the fix, with both catalogs.
+**Still open**, as an independent test of that fix showed, if the write shuffles. By reading, adaptive execution then commits on another thread, which does not know of the notice. A local property of Spark's context could carry it.
+Readers of a table with no partitions never look for the notice, and read the new files with the old columns. That test also found that the notice stayed for good if the table's location was a link, which the commit replaces. Such an overwrite now leaves none, as before.
+
+**Test.** `test_a_query_waits_for_a_save_as_table_that_shuffles` and the next are expected to fail. `test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog` failed without the fix, with both catalogs.
 
 **Cost.** Queries wait for the swap. If the driver is killed within it, they fail until the table is repaired.
 

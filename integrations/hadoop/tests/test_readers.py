@@ -2,15 +2,30 @@
 
 import contextlib
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from mounted_cluster import eventually
+from mounted_cluster import PATIENCE_S, eventually
 from py4j.protocol import Py4JJavaError
 
+one_catalog = pytest.mark.parametrize("catalog", ["in-memory"])
 
-def read_just_after_the_commit(spark, tmp_path, write, made, read):
+
+def open_bug(name):
+    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+
+
+def rows_of(spark, rows):
+    return spark.sql(f"select * from values {rows} as rows(id, day)")
+
+
+def folder_of(spark, name):
+    return Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / name
+
+
+def read_just_after_the_commit(spark, tmp_path, write, made, read, hold_s=4):
     """The real program commits, but its answer is held back from the moment when `made` exists."""
     program, go = tmp_path / "slow", tmp_path / "go"
     hold = f"while [ -e {made} ] && [ ! -e {go} ]; do sleep 0.05; done"
@@ -22,7 +37,7 @@ def read_just_after_the_commit(spark, tmp_path, write, made, read):
         try:
             eventually(lambda: made.exists() or writer.done())
             reader = pool.submit(read)
-            wait([reader], timeout=4)
+            wait([reader], timeout=hold_s)
         finally:
             go.touch()
     writer.result()
@@ -34,7 +49,7 @@ def ids(spark, query):
 
 
 @pytest.mark.parametrize("where", ["day >= 1", "day + id > 0 and day in (1, 2)", "id in (select id from calls where day > 0)"])
-@pytest.mark.parametrize("catalog", ["in-memory"])
+@one_catalog
 def test_a_query_of_some_partitions_waits_for_those_that_a_commit_has_added(spark, table, tmp_path, where):
     spark.sql(f"create table calls (id long, day int) using parquet partitioned by (day) location 'file://{table}'")
     spark.sql("insert into calls values (0, 1)")
@@ -52,7 +67,7 @@ def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(sp
         spark.sql(f"select * from values {rows} as rows(id, day)").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
 
     save("(10, 1), (20, 2)")
-    table = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / "calls"
+    table = folder_of(spark, "calls")
     if is_cached:
         spark.sql("cache table calls")
     other = spark.newSession()
@@ -74,7 +89,7 @@ def test_save_as_table_says_that_it_has_committed_if_the_catalog_then_refuses(sp
     # Hive's metastore takes these for one partition.
     with pytest.raises(Exception, match="has committed its files"):
         save("(2, 's2'), (3, 's2 ')")
-    table = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / "calls"
+    table = folder_of(spark, "calls")
     assert len(list(table.glob("_ADDING_PARTITIONS-*"))) == 1
     save("(2, 's2'), (3, 's3')")
     assert ids(spark, "select id from calls") == [2, 3]
@@ -85,32 +100,18 @@ def replace_part(cluster, table, rows):
     cluster.run("sh", "-c", f"seq {rows} | pactfs put - /{table.name}/part-00000")
 
 
-@pytest.mark.parametrize("catalog", ["in-memory"])
-@pytest.mark.parametrize("kept", ["table", "frame"])
-def test_a_query_fails_if_a_listed_file_has_been_replaced(spark, cluster, table, kept):
+@one_catalog
+@open_bug("spark-cuts-a-replaced-file-at-its-old-length")
+def test_a_query_does_not_cut_a_replaced_file_at_its_old_length(spark, cluster, table):
     replace_part(cluster, table, 1000)
     spark.sql(f"create table depth (place long) using csv location 'file://{table}'")
-    frame = spark.table("depth") if kept == "table" else spark.read.csv(f"file://{table}", "place long")
-    assert frame.count() == 1000
-    replace_part(cluster, table, 3000)
-    with pytest.raises(Exception, match="has changed since it was listed"):
-        frame.count()
-    spark.sql("refresh table depth")
-    assert spark.table("depth").count() == spark.read.csv(f"file://{table}").count() == 3000
-
-
-@pytest.mark.parametrize("catalog", ["in-memory"])
-@pytest.mark.xfail(reason="spark-cuts-a-replaced-file-at-its-old-length", raises=AssertionError, strict=True)
-def test_a_planned_query_does_not_cut_a_replaced_file_at_its_old_length(spark, cluster, table):
-    replace_part(cluster, table, 1000)
-    frame = spark.read.csv(f"file://{table}", "place long")
-    frame.collect()
+    spark.table("depth").count()
     replace_part(cluster, table, "10001 13000")
     with contextlib.suppress(Py4JJavaError):
-        assert len(frame.collect()) == 3000
+        assert spark.table("depth").count() == 3000
 
 
-@pytest.mark.parametrize("catalog", ["in-memory"])
+@one_catalog
 def test_a_table_whose_mount_has_gone_is_neither_read_nor_written_on_the_local_disk(spark, cluster, table):
     with cluster.another_mount() as files:
         spark.sql(f"create table calls (id long) using csv location 'file://{files}/{table.name}'")
@@ -120,3 +121,66 @@ def test_a_table_whose_mount_has_gone_is_neither_read_nor_written_on_the_local_d
             spark.sql(query).collect()
     assert os.listdir(files) == []
     spark.sql("drop table calls")
+
+
+@one_catalog
+def test_save_as_table_over_a_link_leaves_no_notice(spark, table):
+    (table / "v1").mkdir(parents=True)
+    place = table / "current"
+    place.symlink_to("v1")
+    spark.sql(f"create table calls (id int, day int) using parquet partitioned by (day) location 'file://{place}'")
+    spark.sql("insert into calls values (1, 1)")
+    rows_of(spark, "(2, 2)").write.saveAsTable("calls", "parquet", "overwrite", ["day"], path=f"file://{place}")
+    assert list(place.glob("_ADDING_PARTITIONS-*")) == []
+    assert ids(spark, "select id from calls") == [2]
+
+
+@one_catalog
+def test_a_write_succeeds_though_a_cached_join_of_its_table_has_a_replaced_file(spark, cluster, table):
+    """Spark plans such a join anew just after the commit."""
+    replace_part(cluster, table, 5)
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
+    assert spark.table("calls").join(spark.read.csv(f"file://{table}", "id int"), "id").cache().count() == 1
+    replace_part(cluster, table, 5)
+    spark.sql("insert into calls values (2, 1)")
+    assert ids(spark, "select id from calls") == [1, 2]
+
+
+@one_catalog
+@pytest.mark.parametrize("where", ["day > 0", "true"])
+def test_an_insert_of_a_new_partition_does_not_wait_for_itself_if_the_table_is_cached(spark, where):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
+    spark.sql(f"cache table recent as select * from calls where {where}")
+    began = time.monotonic()
+    spark.sql("insert into calls values (2, 2)")
+    # The wait for a notice ends after a minute.
+    assert time.monotonic() - began < 60
+    assert spark.catalog.isCached("recent") and ids(spark, "select id from recent") == [1, 2]
+
+
+@one_catalog
+@open_bug("spark-query-beside-save-as-table-gets-part-of-it")
+def test_a_query_waits_for_a_save_as_table_that_shuffles(spark, tmp_path):
+    def save(rows):
+        rows_of(spark, rows).repartition("day").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
+
+    save("(10, 1), (20, 2)")
+    other, made = spark.newSession(), folder_of(spark, "calls") / "day=3"
+    reader = read_just_after_the_commit(
+        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), made, lambda: ids(other, "select id from calls"), PATIENCE_S
+    )
+    assert reader.result() in ([10, 20], [21, 31])
+
+
+@one_catalog
+@open_bug("spark-query-beside-save-as-table-gets-part-of-it")
+def test_a_query_waits_for_save_as_table_of_a_table_with_no_partitions(spark, tmp_path):
+    spark.sql("select 1 as id").write.saveAsTable("calls")
+    other, writer = spark.newSession(), spark.sql("select 2 as depth").write.mode("overwrite")
+    # It is the one name that is known beforehand.
+    made = folder_of(spark, "calls") / "_SUCCESS"
+    made.unlink()
+    reader = read_just_after_the_commit(
+        spark, tmp_path, lambda: writer.saveAsTable("calls"), made, lambda: other.table("calls").collect(), PATIENCE_S
+    )
+    assert reader.exception() or reader.result() in ([(1,)], [(2,)])

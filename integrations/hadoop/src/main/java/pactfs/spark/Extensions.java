@@ -23,7 +23,6 @@ public final class Extensions implements SparkSessionExtensionsProvider {
       if (plan instanceof ReturnAnswer) {
         LogicalPlan listed = Listings.listCatalogTables(plan);
         Listings.settle(listed);
-        Listings.checkUnchanged(listed);
         planned = listed == plan ? planned : List.of(planLater(listed));
       } else if (plan.nodeName().equals("SaveAsV1TableCommand")) {
         // By name, since older releases of Spark lack the class.

@@ -1,8 +1,5 @@
 package pactfs.spark;
 
-import java.io.FileNotFoundException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +7,6 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
 import org.apache.commons.collections4.map.ReferenceIdentityMap;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
@@ -71,31 +67,6 @@ final class Listings {
       if (indexOf(leaf) instanceof InMemoryFileIndex index) {
         settle(index);
       }
-    }
-  }
-
-  /**
-   * Spark splits a file by the length that it had in the listing, which a table or a DataFrame keeps. One that has gone is
-   * left to its task, since the query may not need it.
-   */
-  static void checkUnchanged(LogicalPlan plan) {
-    for (LogicalPlan leaf : CollectionConverters.asJava(plan.collectLeaves())) {
-      if (indexOf(leaf) instanceof InMemoryFileIndex index && isMounted(index)) {
-        CollectionConverters.asJava(index.allFiles()).parallelStream().filter(file -> hasChanged(file, index)).findAny().ifPresent(file -> {
-          throw new IllegalStateException(file.getPath() + " has changed since it was listed; read it again, or REFRESH TABLE");
-        });
-      }
-    }
-  }
-
-  private static boolean hasChanged(FileStatus listed, InMemoryFileIndex index) {
-    try {
-      FileStatus now = listed.getPath().getFileSystem(index.hadoopConf()).getFileStatus(listed.getPath());
-      return now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime();
-    } catch (FileNotFoundException gone) {
-      return false;
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
     }
   }
 

@@ -189,7 +189,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
     if (adding.isPresent()) {
       try {
-        adding.get().add(written);
+        adding.get().add(written, NewPartitions.NOTICE_PREFIX + jobId);
         NewPartitions.removeNotice(output.resolve(NewPartitions.NOTICE_PREFIX + jobId), job.getConfiguration());
       } catch (Exception error) {
         throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);

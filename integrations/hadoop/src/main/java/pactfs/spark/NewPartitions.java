@@ -36,6 +36,8 @@ record NewPartitions(SparkSession session, CatalogTable table) {
 
   /** Set while this thread writes a table that is to take another's place in the catalog. */
   private static final ThreadLocal<String> HELD_NOTICE = new ThreadLocal<>();
+  /** Set while this thread tells the catalog of its own commit's partitions. */
+  private static final ThreadLocal<String> ADDING_NOTICE = new ThreadLocal<>();
 
   /** Has the commit within {@code replacing} leave a notice in {@code table}, and removes that if all of it succeeds. */
   static void holdNoticeDuring(MountedPath table, Configuration settings, Runnable replacing) {
@@ -92,12 +94,15 @@ record NewPartitions(SparkSession session, CatalogTable table) {
     return folders.stream().map(PartitioningUtils::parsePathFragment).filter(it -> !known.contains(it)).toList();
   }
 
-  void add(List<String> folders) {
+  void add(List<String> folders, String notice) {
+    ADDING_NOTICE.set(notice);
     try {
       addMissing(folders);
     } catch (Exception beaten) {
       // A metastore may refuse to add one partition twice at once.
       addMissing(folders);
+    } finally {
+      ADDING_NOTICE.remove();
     }
   }
 
@@ -111,7 +116,8 @@ record NewPartitions(SparkSession session, CatalogTable table) {
     long began = System.nanoTime();
     for (String notice : noticesIn(table.local())) {
       // Spark plans cached queries anew after a write, on the writer's thread.
-      while (!notice.equals(HELD_NOTICE.get()) && isStillThere(table.resolve(notice))) {
+      boolean isOwn = notice.equals(HELD_NOTICE.get()) || notice.equals(ADDING_NOTICE.get());
+      while (!isOwn && isStillThere(table.resolve(notice))) {
         if (System.nanoTime() - began > WAIT_MAX.toNanos()) {
           throw new IllegalStateException("the catalog may lack partitions that a job has committed. If its driver has"
               + " ended, run REPAIR TABLE, and then remove " + table.resolve(notice).local());

@@ -1,6 +1,8 @@
 package pactfs.spark;
 
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Paths;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -93,7 +95,9 @@ record TableOverwrite(SparkSession session, SaveAsV1TableCommand save) implement
             "the job has committed its files, but the catalog's entry for " + name + " may be wrong; " + draftName + " has the new one", error);
       }
     };
-    if (folderOf(old).isPresent() && folderOf(old).equals(MountedPath.of(resolved))) {
+    // The commit replaces a link, so its notice would not be in the old folder.
+    boolean isLink = Files.isSymbolicLink(Paths.get(resolved.toUri().getPath()));
+    if (folderOf(old).isPresent() && folderOf(old).equals(MountedPath.of(resolved)) && !isLink) {
       NewPartitions.holdNoticeDuring(folderOf(old).get(), session.sessionState().newHadoopConf(), replacing);
     } else {
       replacing.run();
