@@ -36,6 +36,7 @@ CI failed on `0efe7ad2` for [a test's own mistake](../bugs/upgrade-test-takes-th
 |---|---|---|---|
 | `it_ends_when_unmounted_and_commits_open_files_when_stopped` | 1 | Reasoned: it searched the namespace of every process that names its folder, and other namespaces keep copies of mounts. Ours had no such mount a minute later, and nothing was left that could have removed one. We did not find which process it was. | It reads our own table, in which the mount was made. |
 | The script `export-killed-before-a-reboot…` | 1 of 4, then 0 of 24 | Reasoned: it killed the export at the first sight of any draft, which can be the token before its rename. | It waits for the token itself. |
+| The short fault run of datanodes' deaths: "the census of the workers saw no task" | 1 | The census was a thread of the rig, and needed the interpreter's lock for each process that it looked at. In the run before, its rounds grew from 0.5 s to 3.7 s, and it then saw nothing for half a minute. A task counts only if two rounds see it. | A process of its own counts, by the same rule. It made 68 to 104 sightings in each of four runs, where the thread had made 27 and 0, and `limits` held. |
 
 ## An independent reading of five changes
 
