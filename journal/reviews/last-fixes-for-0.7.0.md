@@ -12,12 +12,19 @@ About 36,500 transactions, 1,300 jobs and 5,250 scripts under 670 faults showed 
 | jobs and scripts | 7 | 5 |
 | namenodes, snapshots, backups and copies | 6 | 3 |
 | Python | 8 | 4 |
+| Spark | 5 | 2, and 1 widened |
+| the mends of the mount and of jobs | 5 | 1, and 4 widened |
 
-One fix was undone, of [a cache's nested transaction](../bugs/cache-transaction-that-failed-commits-its-rest.md). These were kept with a new bug, since the old one was no better:
+Three fixes were undone: of [a cache's nested transaction](../bugs/cache-transaction-that-failed-commits-its-rest.md), of [a script that fails for an earlier loss](../bugs/script-fails-for-a-write-lost-before-it-began.md), and of [Spark's replaced files](../bugs/spark-cuts-a-replaced-file-at-its-old-length.md).
+The mend of [an outage beside large snapshots](../bugs/datanode-outage-refuses-a-user-with-snapshots.md) and Spark's copying ahead of its commit were only read by their testers, and not tried.
+These were kept with a new bug, since the old one was no better:
 
 | fix | what it caused |
 |---|---|
 | a second search for mappings | [a program that keeps mapping starves a writer](../bugs/remapping-program-starves-a-writer.md) |
+| ending a deadlock of appends | a wider window in which [appends change places](../bugs/opener-swaps-one-threads-appends.md) |
+| asking the machine about links within an output | [many such links fail a sound one](../bugs/many-links-within-an-output-fail-a-machine-link.md) |
+| asking scripts' disks for lost writes | [an earlier loss fails a script](../bugs/script-fails-for-a-write-lost-before-it-began.md) |
 | judging a job's own `chmod` by inodes | [a hidden refusal](../bugs/own-chmod-hides-a-refusal-in-a-snapshot.md), and [a needless rerun](../bugs/job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) |
 | a failed exclusive step keeps its cores | [its retry waits for its helper](../bugs/exclusive-retry-waits-for-a-failed-pythons-helper.md) |
 | following a clock back slowly | [failovers stop a schedule](../bugs/failovers-stop-a-schedule-after-a-wrong-clock.md) |
@@ -26,7 +33,7 @@ One fix was undone, of [a cache's nested transaction](../bugs/cache-transaction-
 
 ## Changed checks
 
-Independent readings found these at least as strict: the two unsteady tests, the tests that the fixes to jobs changed, and two changes to the fault rig.
+Independent readings found these at least as strict: the two unsteady tests, the tests that the fixes to jobs and to Python changed, and two changes to the fault rig.
 
 Two sentences of the manual changed without a change of verdict. A script whose disk loses a write during `scontrol requeue` ends `CANCELLED`, where R12 says `FAILED`; that state would need a new record in the scripts' log.
 And the mount's guide now says that a file which is written afresh from empty has lost nothing, where it had an exception for emptied files.

@@ -4,6 +4,17 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## After the last fixes for 0.7.0
+
+These had a debug build of `21fcb935`. One change to scripts was undone afterwards, and Spark's connector changed.
+
+Seed 18201, with the flags below, **broke `repair`**, so the rig dealt no more faults after 12.8 of its 30 minutes: 25 faults, 76,013 transactions and 1,296 jobs. The other 36 verdicts held, `alive` among them, though nine had nothing to judge.
+After disk errors on a datanode, one `fsck` passed the recorder's 150 s. The next took 118 s, and found 1 block of 19,882 short of a copy, and none missing. The last, with the load ended, was clean.
+The load was about 100 then, and the machine's host withheld 30 to 48% of its time. We infer that this slowed `fsck`, and that the block was new. But `fsck` does not name it, so a block that stayed short for 270 s is not ruled out. The run was not repeated.
+
+Seven runs of other recorders, with 160 faults, 1,294 scripts, 223 jobs and about 8,600 transactions, lost nothing and gave no wrong bytes. They found [a wrong line in `job logs`](../bugs/job-logs-calls-a-map-and-its-duplicate-committed.md).
+One checker raised two alarms, on histories that proved serializable when read. All these records reached 136 of 374 promises, many only in part, and none reached Python, Snakemake, Spark, backups, copies, schedules or `srun`. Seed 18202 was not run.
+
 ## Among the fixes for 0.7.0
 
 `verify/faults/run --minutes 30 --racks --harsh --operations --streams`, seed 18201, ran on `ac9b14b6` at a load of 60 to 170, with the tightened judges: 57 faults and 100,866 transactions. It was run by an author of the code.
