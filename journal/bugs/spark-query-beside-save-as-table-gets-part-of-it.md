@@ -8,7 +8,7 @@
 A query that was analysed before the swap still has the old columns, as a kept DataFrame does.
 
 **Still open**, as an independent test of that fix showed, if the write shuffles. By reading, adaptive execution then commits on another thread, which does not know of the notice. A local property of Spark's context could carry it.
-Readers of a table with no partitions never look for the notice, and read the new files with the old columns. That test also found that the notice stayed for good if the table's location was a link, which the commit replaces. Such an overwrite now leaves none, as before.
+Readers of a table with no partitions never look for the notice, and read the new files with the old columns. That test also found that the notice stayed for good if the table's location was a link, which the commit replaces. Such an overwrite now leaves none, as before. A later test showed that this also drops the notice for links that the commit keeps: one on the local disk, or under a dynamic overwrite.
 
 **Test.** `test_a_query_waits_for_a_save_as_table_that_shuffles` and the next are expected to fail. `test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog` failed without the fix, with both catalogs.
 

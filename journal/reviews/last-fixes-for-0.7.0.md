@@ -13,6 +13,7 @@ About 36,500 transactions, 1,300 jobs and 5,250 scripts under 670 faults showed 
 | namenodes, snapshots, backups and copies | 6 | 3 |
 | Python | 8 | 4 |
 | Spark | 5 | 2, and 1 widened |
+| the mends of Spark | 4 | 2, and 1 widened |
 | the mends of the mount and of jobs | 5 | 1, and 4 widened |
 
 Three fixes were undone: of [a cache's nested transaction](../bugs/cache-transaction-that-failed-commits-its-rest.md), of [a script that fails for an earlier loss](../bugs/script-fails-for-a-write-lost-before-it-began.md), and of [Spark's replaced files](../bugs/spark-cuts-a-replaced-file-at-its-old-length.md).
@@ -25,6 +26,7 @@ These were kept with a new bug, since the old one was no better:
 | ending a deadlock of appends | a wider window in which [appends change places](../bugs/opener-swaps-one-threads-appends.md) |
 | asking the machine about links within an output | [many such links fail a sound one](../bugs/many-links-within-an-output-fail-a-machine-link.md) |
 | asking scripts' disks for lost writes | [an earlier loss fails a script](../bugs/script-fails-for-a-write-lost-before-it-began.md) |
+| the wait of Spark's filtered queries | [a stale cache](../bugs/spark-cached-query-misses-an-insert.md) is likelier, and [an insert can fail after its commit](../bugs/spark-insert-fails-after-its-commit.md) |
 | judging a job's own `chmod` by inodes | [a hidden refusal](../bugs/own-chmod-hides-a-refusal-in-a-snapshot.md), and [a needless rerun](../bugs/job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) |
 | a failed exclusive step keeps its cores | [its retry waits for its helper](../bugs/exclusive-retry-waits-for-a-failed-pythons-helper.md) |
 | following a clock back slowly | [failovers stop a schedule](../bugs/failovers-stop-a-schedule-after-a-wrong-clock.md) |
@@ -33,7 +35,7 @@ These were kept with a new bug, since the old one was no better:
 
 ## Changed checks
 
-Independent readings found these at least as strict: the two unsteady tests, the tests that the fixes to jobs and to Python changed, and two changes to the fault rig.
+Independent readings found these at least as strict: the two unsteady tests, the tests that the fixes to jobs and to Python changed, and three changes to the fault rig. Its census of workers, like the old one, is not missed if it dies after its first sighting.
 
 Two sentences of the manual changed without a change of verdict. A script whose disk loses a write during `scontrol requeue` ends `CANCELLED`, where R12 says `FAILED`; that state would need a new record in the scripts' log.
 And the mount's guide now says that a file which is written afresh from empty has lost nothing, where it had an exception for emptied files.
