@@ -990,6 +990,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tasks-first-appends-conflict](tasks-first-appends-conflict.md) | A task that appends to a missing file can lose a conflict (open) |
 | [tasks-together-fill-worker](tasks-together-fill-worker.md) | Nothing bounded what all of a worker's tasks together could make it hold |
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
+| [test-walks-a-folder-that-changes](test-walks-a-folder-that-changes.md) | A test measured a datanode's folder while a file in it was renamed |
 | [tests-of-runs-need-a-roomy-disk](tests-of-runs-need-a-roomy-disk.md) | Two tests of shelved runs failed on a machine whose disk was nearly full |
 | [third-fragment-waits-in-a-rack](third-fragment-waits-in-a-rack.md) | While a block is coded on uneven racks, one rack gets three fragments (open) |
 | [third-job-of-chain-turns-up-to-date-again](third-job-of-chain-turns-up-to-date-again.md) | The last job of a chain was up to date again once the first had been run again |

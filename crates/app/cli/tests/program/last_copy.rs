@@ -89,7 +89,7 @@ fn namenodes_that_are_all_damaged_keep_what_they_have_and_make_no_new_filesystem
     cluster.start("nn2").unwrap();
     assert_eq!(genome(&cluster), "precious\n");
     eventually("nothing else is set aside", || {
-        cluster.sh("find cluster/nn? -name '*aside*' ! -name '*.kept'").is_empty()
+        cluster.walk("find cluster/nn? -name '*aside*' ! -name '*.kept'").is_some_and(|found| found.is_empty())
     });
     cluster.sh(&format!("for n in 1 3; do {is_kept}; done"));
 }

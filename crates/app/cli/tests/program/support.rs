@@ -81,6 +81,14 @@ impl Cluster {
         String::from_utf8(self.try_sh(script).succeeded()).unwrap()
     }
 
+    /// What a script that walks a running node's folders printed, or `None` if a file went from under it.
+    #[track_caller]
+    pub fn walk(&self, script: &str) -> Option<String> {
+        let done = self.try_sh(&format!("export LC_ALL=C; {script}"));
+        let lost_a_file = done.code == Some(1) && done.stderr.ends_with(": No such file or directory\n");
+        if lost_a_file { None } else { Some(String::from_utf8(done.succeeded()).unwrap()) }
+    }
+
     /// The report of `pactfs ARGS --json`.
     #[track_caller]
     pub fn json(&self, args: &str) -> Value {

@@ -169,8 +169,8 @@ fn a_growing_output_is_uploaded_early_and_what_changes_afterwards_is_uploaded_ag
                    printf changed | dd of=big bs=1M seek=100 conv=notrunc; cksum < big";
     let stages = format!("duplicates = false\n[map]\noutputs = ['big']\ncommand = '''{command}'''");
     let job = rig.spawn(&format!("pactfs job run {}", rig.spec("early", "/one", &stages)));
-    let stored_mib = || rig.sh("du -cm cluster/dn* | tail -1 | cut -f1").trim().parse::<u32>().unwrap();
-    eventually("two copies of both segments are stored", || stored_mib() >= 2 * 128);
+    let stored_mib = || Some(rig.walk("du -cm cluster/dn* | tail -1 | cut -f1")?.trim().parse::<u32>().unwrap());
+    eventually("two copies of both segments are stored", || stored_mib().is_some_and(|mib| mib >= 2 * 128));
     rig.sh("touch local/uploaded");
     succeeded(job);
     assert_eq!(rig.sh("pactfs cat /out/early/big | cksum"), rig.sh("pactfs cat /out/early/part-00000"));

@@ -17,8 +17,10 @@ async fn a_job_with_no_data_keeps_its_input_and_nobody_elses_deleted_bytes() {
     rig.reach("held");
     let pin = rig.json("snapshot list")[0]["name"].as_str().unwrap().to_owned();
     rig.sh("pactfs rm /others /in/c; echo changed | pactfs put - /in/b");
-    let stored_kib = || rig.sh("du -skc cluster/dn*/segments | tail -1 | cut -f1").trim().parse::<u64>().unwrap();
-    eventually("the other file's bytes have gone", || stored_kib() < 2048);
+    let stored_kib = || rig.walk("du -skc cluster/dn*/segments | tail -1 | cut -f1");
+    eventually("the other file's bytes have gone", || {
+        stored_kib().is_some_and(|kib| kib.trim().parse::<u64>().unwrap() < 2048)
+    });
 
     // This reader must come to the next coordinator no wider than it was.
     let client = Client::connect(&rig.client_config().unwrap(), Options::default()).unwrap();

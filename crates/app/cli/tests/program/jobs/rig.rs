@@ -78,8 +78,7 @@ impl Rig {
     pub fn replace_worker(&self, wrapper: &str, own_flags: &str) -> Killed {
         let worker = &self.nodes(Role::Worker)[0];
         self.kill(worker).unwrap();
-        let flags =
-            format!("--config $(find cluster -name {worker}.toml) --listen {}", self.node(worker).unwrap().addr);
+        let flags = format!("--config cluster/nodes/{worker}.toml --listen {}", self.node(worker).unwrap().addr);
         Killed(self.spawn(&format!("exec {wrapper} pactfs worker {own_flags} {flags} &> log")))
     }
 
@@ -156,7 +155,7 @@ impl Rig {
     #[track_caller]
     pub fn await_tidiness(&self) {
         let left = "pactfs ls /.pactfs/jobs/active; pactfs snapshot list --json; find cluster/*/tasks/{jobs,runs} -mindepth 1 -prune";
-        eventually("temporary data was gone", || self.sh(left).trim() == "[]");
+        eventually("temporary data was gone", || self.walk(left).is_some_and(|left| left.trim() == "[]"));
     }
 }
 

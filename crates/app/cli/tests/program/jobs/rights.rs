@@ -73,7 +73,7 @@ fn on_a_shared_cluster_a_task_can_read_neither_keys_nor_another_users_task() {
     let rig = rig_with_users();
     let worker = rig.nodes(pactfs_types::Role::Worker).remove(0);
     rig.kill(&worker).unwrap();
-    let keys = rig.sh(&format!("realpath $(find cluster -name {worker}.toml)")).trim().to_owned();
+    let keys = rig.sh(&format!("realpath cluster/nodes/{worker}.toml")).trim().to_owned();
     let addr = rig.node(&worker).unwrap().addr;
     let first = crate::support::fresh_accounts().start;
     let last = first + 9;

@@ -94,7 +94,7 @@ fn a_task_under_an_account_of_its_own_can_mount_or_is_told_why_not() {
     // The build folder may be closed to other accounts.
     let done = cluster.try_sh(&format!(
         "chmod 755 .; cp {PROGRAM} pactfs
-        ./pactfs worker --config $(find cluster -name {worker}.toml) --listen {addr} \
+        ./pactfs worker --config cluster/nodes/{worker}.toml --listen {addr} \
             --data shared --task-accounts {first}-{last} &
         trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
     ));
