@@ -869,6 +869,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slash-in-links-target-is-dropped](slash-in-links-target-is-dropped.md) | A link whose target ended in a slash led to a file |
 | [slow-answer-shows-a-hole](slow-answer-shows-a-hole.md) | The reader of a removed file saw zeros, if the coordinator had been slow |
 | [slow-appends-outlast-a-tests-wait](slow-appends-outlast-a-tests-wait.md) | Two tests waited for more compaction than slow appends bring about |
+| [slow-batch-turns-other-users-away](slow-batch-turns-other-users-away.md) | One user's slow batch had others turned away |
 | [slow-link-never-catches-up](slow-link-never-catches-up.md) | A namenode never fetches a batch that takes over 30 s to cross its link |
 | [slow-namenode-is-admitted-while-idle](slow-namenode-is-admitted-while-idle.md) | A namenode whose disk was still slow was admitted again, and stalled writes for over a second |
 | [slow-pipe-into-put-fills-worker](slow-pipe-into-put-fills-worker.md) | A task that piped single bytes into `pactfs put` made its worker hold gigabytes |

@@ -38,7 +38,7 @@ After `lanes.py` was split, `outside` ran twice on `0efe7ad2` with that fix and 
 | `--impatient` | 134 s, 23 faults | 143–181 | **Broke J13 and J2**, by [a repeated submission](../bugs/repeated-submit-fails-the-next-job.md). Three lanes died, since that Python lacked `memfd_create`; they no longer use it |
 | none | 303 s, 95 faults, 76,203 operations | 104–187 | held. `doctor` found 24 of its 25 spoilings, and the record had nothing for the other to spoil |
 
-At a load of about 200, `others_commits_pass_a_users_queue_of_long_ones` failed once: the other user's session was refused as "overloaded". The admission of requests is as in 0.6.0.
+At a load of about 200, `others_commits_pass_a_users_queue_of_long_ones` failed once: the other user's session was refused as "overloaded". The admission of requests was as in 0.6.0, and [has been mended](../bugs/slow-batch-turns-other-users-away.md).
 
 ## With 0.6.0
 

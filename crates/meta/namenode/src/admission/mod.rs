@@ -4,10 +4,14 @@
 //! kept short, and the excess waits here, where it holds no snapshot and can be put in order. People go first, then work
 //! that is open, then new work, and within each class the users take turns. Liveness never waits here at all.
 //!
+//! Turns are of no use while no permit comes back, and one user's may all be in one slow batch. So there are a few *spare*
+//! permits beyond the limit, for users who hold none.
+//!
 //! A request that is turned away has not been begun, so that is no different from its being lost on the way.
 
 mod fair_queue;
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +23,7 @@ use pactfs_types::coordinator::{Execute, Refusal, Request, Start};
 use pactfs_types::figures::Admitting;
 use pactfs_types::{Error, Role};
 use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::fair_queue::FairQueue;
 
@@ -31,6 +36,11 @@ const ROUND_TRIP_RISE_MAX: Duration = Duration::from_micros(500);
 pub(crate) const WAIT_MAX: Duration = Duration::from_secs(2);
 /// `status` calls it overload when requests have waited this long.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(250);
+/// Few beside the least limit, so that a crowd of users is held back as one user is.
+const SPARES_MAX: usize = 16;
+
+/// The hash of a user's name. Two who share one only share their claim to a spare permit.
+type UserHash = u64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ArrivalLane {
@@ -105,7 +115,11 @@ pub(crate) struct Admission {
 #[derive(Default)]
 struct AdmissionState {
     limit: usize,
+    /// Without the spares, so that those take nothing from the queues.
     under_way: usize,
+    spares_under_way: usize,
+    /// How many permits of either kind each user holds, if any.
+    held: FxHashMap<UserHash, usize>,
     /// As last measured, if it counts.
     round_trip: Duration,
     queues: [FairQueue<Waiter>; 3],
@@ -126,6 +140,7 @@ struct RoundCounts {
 
 struct Waiter {
     since: Instant,
+    user: UserHash,
     caller: Caller,
     /// Dropped to turn it away.
     admit: oneshot::Sender<Permit>,
@@ -135,6 +150,8 @@ struct Waiter {
 pub(crate) struct Permit {
     admission: Arc<Admission>,
     given: Instant,
+    user: UserHash,
+    is_spare: bool,
 }
 
 impl Admission {
@@ -149,15 +166,17 @@ impl Admission {
         Applicant { class, caller }: Applicant<'_>,
         user: &str,
     ) -> Result<Permit, Refusal> {
-        let now = self.host.now();
+        let (now, hash) = (self.host.now(), FxBuildHasher.hash_one(user));
         let admitted = {
             let mut state = self.state.lock();
-            if class == Class::Liveness || (state.under_way < state.limit && state.figures.waiting == 0) {
-                state.under_way += 1;
-                return Ok(Permit { admission: self.clone(), given: now });
+            let has_room = class == Class::Liveness || (state.under_way < state.limit && state.figures.waiting == 0);
+            if has_room || (state.spares_under_way < SPARES_MAX && !state.held.contains_key(&hash)) {
+                let is_spare = !has_room;
+                state.take(hash, is_spare);
+                return Ok(Permit { admission: self.clone(), given: now, user: hash, is_spare });
             }
             let (admit, admitted) = oneshot::channel();
-            state.queues[class as usize].push(user, Waiter { since: now, caller: caller.clone(), admit });
+            state.queues[class as usize].push(user, Waiter { since: now, user: hash, caller: caller.clone(), admit });
             state.figures.waiting += 1;
             state.this_round.queued += 1;
             admitted
@@ -233,13 +252,31 @@ impl Admission {
     fn fill(self: &Arc<Self>, now: Instant) {
         loop {
             let Some(waiter) = self.state.lock().next(now) else { return };
-            // Outside the lock, since a permit that nobody takes is dropped.
-            _ = waiter.admit.send(Permit { admission: self.clone(), given: now });
+            self.let_in(waiter, now);
         }
+    }
+
+    /// Call it outside the lock, since a permit that nobody takes is dropped.
+    fn let_in(self: &Arc<Self>, Waiter { user, admit, .. }: Waiter, now: Instant) {
+        _ = admit.send(Permit { admission: self.clone(), given: now, user, is_spare: false });
     }
 }
 
 impl AdmissionState {
+    fn take(&mut self, user: UserHash, is_spare: bool) {
+        *(if is_spare { &mut self.spares_under_way } else { &mut self.under_way }) += 1;
+        *self.held.entry(user).or_default() += 1;
+    }
+
+    fn give_back(&mut self, user: UserHash, is_spare: bool) {
+        *(if is_spare { &mut self.spares_under_way } else { &mut self.under_way }) -= 1;
+        let held = self.held.get_mut(&user).expect("its permit was counted");
+        *held -= 1;
+        if *held == 0 {
+            self.held.remove(&user);
+        }
+    }
+
     /// Takes a permit for the request whose turn it is, if there are both.
     fn next(&mut self, now: Instant) -> Option<Waiter> {
         while self.under_way < self.limit && self.figures.waiting > 0 {
@@ -252,7 +289,7 @@ impl AdmissionState {
                 self.figures.abandoned += 1;
                 continue;
             }
-            self.under_way += 1;
+            self.take(waiter.user, false);
             return Some(waiter);
         }
         None
@@ -270,13 +307,13 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let (admission, now) = (&self.admission, self.admission.host.now());
         let mut state = admission.state.lock();
-        state.under_way -= 1;
+        state.give_back(self.user, self.is_spare);
         state.this_round.served += 1;
         state.this_round.service_time += now - self.given;
         let next = state.next(now);
         drop(state);
         if let Some(waiter) = next {
-            _ = waiter.admit.send(Permit { admission: admission.clone(), given: now });
+            admission.let_in(waiter, now);
         }
     }
 }
@@ -289,12 +326,12 @@ mod tests {
 
     type Application = BoxFuture<'static, Result<Permit, Refusal>>;
 
-    fn apply(admission: &Arc<Admission>, class: Class, user: &'static str) -> Application {
-        let admission = admission.clone();
-        async move { admission.admit(Applicant { class, caller: &Caller::default() }, user).await }.boxed()
+    fn apply(admission: &Arc<Admission>, class: Class, user: &str) -> Application {
+        let (admission, user) = (admission.clone(), user.to_owned());
+        async move { admission.admit(Applicant { class, caller: &Caller::default() }, &user).await }.boxed()
     }
 
-    fn queued(admission: &Arc<Admission>, class: Class, user: &'static str) -> Application {
+    fn queued(admission: &Arc<Admission>, class: Class, user: &str) -> Application {
         let mut application = apply(admission, class, user);
         assert!((&mut application).now_or_never().is_none());
         application
@@ -330,6 +367,26 @@ mod tests {
         admission.end_round(began, host.now() + WAIT_MAX);
         assert_eq!((admission.figures().shed, admission.is_overloaded()), (1000, true));
         assert!(waiting.into_iter().all(|it| matches!(it.now_or_never(), Some(Err(Refusal::Busy(_))))));
+    }
+
+    #[tokio::test]
+    async fn a_few_users_who_hold_no_permit_do_not_wait_for_anothers_and_take_none_from_the_queue() {
+        let admission = Admission::new(&Host::current(), ServiceTarget::of_commits(1));
+        let at_once = |user: &str| apply(&admission, Class::Person, user).now_or_never().expect("it waits").unwrap();
+        let (eves, eves_next) = (at_once("eve"), queued(&admission, Class::Person, "eve"));
+        drop(at_once("ada"));
+        let adas = at_once("ada");
+        let adas_next = queued(&admission, Class::Person, "ada");
+        let others = Vec::from_iter((1..SPARES_MAX).map(|nth| at_once(&format!("user{nth}"))));
+        let one_too_many = queued(&admission, Class::Person, "bob");
+
+        drop(eves);
+        for waiting in [eves_next, adas_next, one_too_many] {
+            waiting.now_or_never().unwrap().unwrap();
+        }
+        drop((adas, others));
+        let state = admission.state.lock();
+        assert_eq!((state.under_way, state.spares_under_way, state.held.len()), (0, 0, 0));
     }
 
     /// After many rounds that have each served so many, and left some waiting.
