@@ -26,7 +26,7 @@ fn corrupt(cluster: &Cluster, datanode: &str, needle: &[u8]) {
     let mut segments = std::fs::read_dir(cluster.scratch().join(format!("cluster/{datanode}/segments"))).unwrap();
     let found = segments.find_map(|segment| {
         let path = segment.unwrap().path();
-        let at = std::fs::read(&path).unwrap().windows(needle.len()).position(|bytes| bytes == needle)?;
+        let at = std::fs::read(&path).ok()?.windows(needle.len()).position(|bytes| bytes == needle)?;
         Some((path, at))
     });
     let (path, at) = found.expect("the datanode has those bytes");

@@ -69,7 +69,7 @@ fn ruin_tables(cluster: &Cluster) {
 
 #[test]
 fn wait_safe_notices_an_emptied_folder() {
-    is_made_up_for(|cluster| _ = cluster.sh(&format!("rm -r {:?}/*", folder(cluster, "dn1"))), WAIT_SAFE);
+    is_made_up_for(|cluster| _ = cluster.sh(&format!("rm -rf {:?}/*", folder(cluster, "dn1"))), WAIT_SAFE);
 }
 
 #[test]

@@ -191,7 +191,8 @@ fn fsck_finds_rot_in_a_store_or_a_log_and_the_namenode_mends_it() {
 fn wait_safe_waits_for_a_namenode_whose_folder_was_emptied_while_it_ran() {
     let cluster = with_genome();
     for emptied in ["nn1/*", "nn2/store/rows", "nn3/log/promise"] {
-        cluster.sh(&format!("rm -r cluster/{emptied}"));
+        // A draft that the glob has found may be renamed before it is removed.
+        cluster.sh(&format!("rm -rf cluster/{emptied}"));
         let mut waiting = cluster.command(["admin", "wait-safe"]).spawn().unwrap();
         eventually("it is safe", || {
             start_all_but(&cluster, &[]);

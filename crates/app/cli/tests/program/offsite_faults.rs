@@ -259,7 +259,7 @@ fn no_point_lacks_packs_for_another_disk_having_been_mounted_for_a_while() {
         let Some(_disk) = Mounted::small_disk(&cluster, "1m") else { return };
         cluster.sh(&format!(
             r#"pactfs backup create disk/vault; {make_other}; head -c 150M /dev/urandom | pactfs put - /reads
-            pactfs backup create disk/vault 2> said & creating=$!; trap 'kill $creating || true' EXIT
+            pactfs backup create disk/vault 2> said & creating=$!; trap 'kill $(jobs -pr) || true' EXIT
             until grep -qs 'No space' said; do sleep 0.1; done
             mount --bind other disk/vault
             until ! kill -0 $creating || find other -size +8M ! -name '*#*' | grep .; do sleep 0.02; done

@@ -117,7 +117,8 @@ impl Recorded {
 
 /// As a crash of nn1 would leave it.
 fn copy_of_store(cluster: &Cluster) -> Store {
-    cluster.sh("pactfs cluster pause --dir cluster nn1; rm -rf store; cp -r cluster/nn1/store store");
+    cluster.pause("nn1").unwrap();
+    cluster.sh("rm -rf store; cp -r cluster/nn1/store store");
     cluster.resume("nn1").unwrap();
     Store::open(cluster.scratch().join("store")).unwrap()
 }

@@ -111,6 +111,20 @@ impl Cluster {
         self.scratch().join(format!("{name}.toml"))
     }
 
+    /// Returns only once the node can do no more. Until one of its threads has taken the signal, the others run on.
+    pub fn pause(&self, name: &str) -> anyhow::Result<()> {
+        self.local.pause(name)?;
+        let node = self.node(name)?;
+        for pid in node.executors.into_iter().chain(node.pid) {
+            let began = Instant::now();
+            while is_running(pid) {
+                anyhow::ensure!(began.elapsed() < PATIENCE, "{name} does not stop");
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        }
+        Ok(())
+    }
+
     /// The most memory that a running node has held.
     pub fn peak_memory_mib(&self, node: &str) -> u64 {
         let node = self.node(node).unwrap();
@@ -242,6 +256,15 @@ pub fn executor_of(worker: &Child) -> Option<i32> {
     std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", worker.id())).ok()?.trim().parse().ok()
 }
 
+/// Whether it has neither ended nor begun to stop. The first thread to stop makes all others leave their own code.
+fn is_running(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let state = |stat: String| stat.rsplit_once(") ")?.1.chars().next();
+    let states =
+        String::from_iter(threads.filter_map(|it| state(std::fs::read_to_string(it.path().join("stat")).ok()?)));
+    !states.contains('T') && states.contains(|state| !"ZX".contains(state))
+}
+
 /// `None` once the process has ended.
 pub fn peak_memory_mib(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
@@ -299,12 +322,17 @@ impl Process {
         Self { pid: pid.trim().to_owned(), began: Self::began(pid.trim()).expect("it is running") }
     }
 
+    /// From a copy of its `/proc/PID/stat`, so it may have ended since.
+    pub fn of_stat(stat: &str) -> Option<Self> {
+        let began = stat.strip_suffix('\n')?.rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned();
+        Some(Self { pid: stat.split_once(' ')?.0.to_owned(), began })
+    }
+
     pub fn exists(&self) -> bool {
         Self::began(&self.pid).as_ref() == Some(&self.began)
     }
 
     fn began(pid: &str) -> Option<String> {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        Some(stat.rsplit_once(") ")?.1.split(' ').nth(19)?.to_owned())
+        Some(Self::of_stat(&std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?.began)
     }
 }

@@ -121,19 +121,16 @@ async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue(
         // This keeps her session.
         eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
     }
+    // One that has waited 2 s behind the others is put off, and is sent again as a client would send it.
+    let repeat = async |execute: Execute| loop {
+        match until_admitted(async || eve.ask(Request::Execute(execute.clone())).await).await {
+            Ok(Response::Executed(Executed::PutOff)) => {}
+            answer => return answer,
+        }
+    };
     let mut repeats = FuturesUnordered::from_iter(grants.into_iter().map(|grant| {
-        let (txn, start, steps, receipts) = (grant.claim.txn, Start::Granted(grant), vec![], vec![]);
-        eve.ask(Request::Execute(Execute {
-            txn,
-            start,
-            number: 1,
-            steps,
-            receipts,
-            commit: true,
-            waits_for_room: false,
-            replayed: Vec::new(),
-            warrant: None,
-        }))
+        let first = first_request(grant.claim.txn, vec![]);
+        repeat(Execute { start: Start::Granted(grant), number: 1, commit: true, ..first })
     }));
     let mut longest = 0;
     let watching = async {

@@ -143,8 +143,11 @@ fn data_works_beside_a_mount_and_nothing_stays_mounted() {
     assert_eq!(rig.run("both", "/f", &command), "old\nnew\n");
     // The worker then kills every child that it does not know, which must not include the one that unmounts.
     rig.run("parricide", "/f", &stage("[ $PACTFS_ATTEMPT != 0 ] || { kill -9 $PPID; sleep 60; }"));
+    let is_mounted = || std::fs::read_to_string("/proc/self/mounts").unwrap().contains(rig.scratch().to_str().unwrap());
+    let began = std::time::Instant::now();
     rig.down().unwrap();
-    assert!(!std::fs::read_to_string("/proc/self/mounts").unwrap().contains(rig.scratch().to_str().unwrap()));
+    assert!(!is_mounted() || began.elapsed().as_secs() >= 2, "`down` waits 2 s for that helper");
+    eventually("nothing was mounted", || !is_mounted());
 }
 
 #[test]

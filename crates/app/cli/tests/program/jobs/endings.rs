@@ -6,7 +6,7 @@ use pactfs_job_api::JobState;
 use pactfs_types::Role;
 
 use super::rig::{Rig, check_says, succeeded, wait_for};
-use crate::support::eventually;
+use crate::support::{Process, eventually};
 
 #[test]
 fn a_mistaken_spec_is_refused_with_its_line() {
@@ -102,25 +102,26 @@ fn no_process_outlives_its_attempt_or_its_worker() {
     let worker = rig.nodes(Role::Worker).remove(0);
     // The grandchild leaves its parent, its process group and its session, and keeps stdout open.
     let start = |name: &str, then: &str| {
-        let daemon = format!("(setsid sleep 1000 & echo $! > $LOCAL/{name}.pid)");
+        let daemon = format!("(setsid sleep 1000 & cat /proc/$!/stat > $LOCAL/{name}.stat)");
         let spec = rig.spec(name, "/in", &format!("duplicates = false\nmap.command = '{daemon}; {then}'"));
         let submitter = rig.spawn(&format!("pactfs job run {spec}"));
-        let pid = || std::fs::read_to_string(rig.local.join(format!("{name}.pid"))).ok()?.trim().parse::<u32>().ok();
-        (submitter, format!("/proc/{}", wait_for("daemon", pid)))
+        let process = || Process::of_stat(&std::fs::read_to_string(rig.local.join(format!("{name}.stat"))).ok()?);
+        (submitter, wait_for("daemon", process))
     };
 
     let (mut submitter, daemon) = start("exits", "true");
     assert_eq!(submitter.wait().unwrap().code(), Some(1));
-    assert!(!Path::new(&daemon).exists());
+    assert!(!daemon.exists());
 
     let (mut submitter, daemon) = start("cancelled", "sleep 1000");
+    assert!(daemon.exists());
     rig.sh("pactfs job cancel cancelled");
     assert_eq!(submitter.wait().unwrap().code(), Some(1));
-    eventually("the daemon died", || !Path::new(&daemon).exists());
+    eventually("the daemon died", || !daemon.exists());
 
     let (mut submitter, daemon) = start("orphaned", "sleep 1000");
     rig.kill(&worker).unwrap();
-    eventually("the daemon died", || !Path::new(&daemon).exists());
+    eventually("the daemon died", || !daemon.exists());
     rig.sh("pactfs job cancel orphaned");
     submitter.wait().unwrap();
 }

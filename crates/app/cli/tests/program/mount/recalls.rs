@@ -78,18 +78,24 @@ fn a_mapping_that_is_made_and_touched_during_a_search_for_mappings_keeps_the_lea
     assert_eq!(said, "kept\n");
 }
 
-/// A descriptor that waits for long before it writes may rightly be overtaken.
+/// A descriptor that waits for long before it writes may rightly be overtaken. On a slow machine one mount's programs overlap
+/// for longer than the other's timeout, and the file is rightly busy for as long as they go on writing.
 #[test]
 fn programs_of_two_mounts_that_open_a_file_and_write_at_once_are_not_refused() {
     let program = r#"
         import multiprocessing
+        written_at = {mount: multiprocessing.RawValue("d") for mount in ("here", "there")}
         def write(mount):
             refused = 0
             for _ in range(100):
                 began = time.monotonic()
-                file = os.open(f"{mount}/f", os.O_RDWR)
+                while (file := attempt(os.open, f"{mount}/f", os.O_RDWR)) == "EBUSY":
+                    assert time.monotonic() - written_at["there" if mount == "here" else "here"].value < 10, "nobody writes it"
+                    began = time.monotonic()
                 is_prompt = time.monotonic() - began < 0.1
+                assert isinstance(file, int), file
                 refused += attempt(os.write, file, b"1") != 1 and is_prompt
+                written_at[mount].value = time.monotonic()
                 attempt(os.close, file), time.sleep(0.05)
             return refused
         print(sum(multiprocessing.get_context("fork").Pool(6).map(write, ["here", "there"] * 3, 1)))"#;
