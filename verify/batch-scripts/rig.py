@@ -1,7 +1,6 @@
 """A local cluster as a centre has one: task accounts, a mount at the site path, and Slurm's commands. It needs root."""
 
 import ctypes
-import json
 import os
 import random
 import shutil
@@ -94,7 +93,4 @@ class Centre:
 
     def crash(self, name: str) -> None:
         """Kills a node as the loss of its machine would: a worker's executors go too."""
-        node = next(node for node in json.loads(self.pactfs("cluster ps --dir cluster --json")) if node["name"] == name)
         self.pactfs(f"cluster kill --dir cluster {name}")
-        for pid in node["executors"]:
-            os.kill(pid, signal.SIGKILL)
