@@ -147,6 +147,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/beside-the-peers](runs/beside-the-peers.md) | How does 0.4.0 stand beside Spark, HDFS and earlier versions, under long overload, and with 2,000 nodes? |
 | [runs/scale](runs/scale.md) | What did earlier programs do on many machines, in crowds and with large namespaces? |
 | [runs/namespace-sizes](runs/namespace-sizes.md) | What do a namenode and a night take at sizes a factor of ten apart? |
+| [runs/unsteady-scripts-and-suites](runs/unsteady-scripts-and-suites.md) | Which scripts of open bugs, and which tests of the integrations, could fail now and then? |
 | [runs/unsteady-tests](runs/unsteady-tests.md) | Which tests failed now and then, and why? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |

@@ -148,8 +148,10 @@ def test_it_follows_a_job_through_a_failover_and_a_lost_datanode(own_cluster, pa
     client.close()
 
 
-def test_a_viewer_sees_no_secrets_of_others_and_runs_none_of_their_markup(cluster, client, home, page):
-    name = f"<img src=x onerror=alert('é{home[1:9]}')>"
+def test_a_viewer_sees_no_secrets_of_others_and_runs_none_of_their_markup(own_cluster, page):
+    """The page lists only the five oldest transactions, and other tests leave theirs on the shared cluster."""
+    cluster, client, home = own_cluster, pactfs.connect(own_cluster.file, timeout=PATIENCE_S), "/night"
+    name = "<img src=x onerror=alert('é')>"
     client.put(f"{home}/in", b"a\n")
     with pytest.raises(pactfs.JobFailed):
         client.jobs.run(job(name, home, "echo '<b>secret</b>' >&2; false", max_attempts=1))
@@ -166,6 +168,7 @@ def test_a_viewer_sees_no_secrets_of_others_and_runs_none_of_their_markup(cluste
         page.shows("#attempt", "only admin or an administrator")
         code, overview = get(bob["link"].split("#")[0] + "api/overview", bob["pass"])
         assert code == 200 and "secret" not in overview and txn.id not in overview
+    client.close()
 
 
 def test_it_explains_a_night_in_which_a_task_keeps_losing_and_remembers_it_after_a_takeover(own_cluster, page, tmp_path):

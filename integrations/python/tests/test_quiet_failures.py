@@ -14,7 +14,7 @@ import pyarrow.parquet
 import pytest
 from conftest import expect_loss
 
-from pactfs import errors
+from pactfs import _io, errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*never closed")
 
@@ -157,12 +157,22 @@ DROPPED = {
 }
 
 
+@contextlib.contextmanager
+def no_automatic_collection():
+    """Each collection changes the order in which a later one finalizes a cycle."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+
+
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("is_in_a_cycle", [False, True])
 @pytest.mark.parametrize("way", DROPPED)
 def test_a_file_or_a_writer_that_is_collected_publishes_nothing(client, spec, home, way, is_in_a_cycle):
     client.put(f"{home}/f", b"old")
-    with pytest.warns(RuntimeWarning, match=f"{home}/f was never closed"):
+    with no_automatic_collection(), pytest.warns(RuntimeWarning, match=f"{home}/f was never closed"):
         holder = [DROPPED[way](spec, f"{home}/f")]
         holder.append(is_in_a_cycle and holder)
         del holder
@@ -170,6 +180,23 @@ def test_a_file_or_a_writer_that_is_collected_publishes_nothing(client, spec, ho
     if way not in ("w", "r+", "unbuffered", "gzip", "__del__"):
         expect_loss(client, f"{home}/f")
     assert client.read(f"{home}/f") == b"old"
+
+
+@pytest.mark.xfail(reason="dropped-file-in-a-cycle-can-go-unreported", raises=pytest.fail.Exception, strict=True)
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_loss_is_reported_though_the_collector_ran_as_the_file_was_opened(client, spec, home, monkeypatch):
+    def collect_first(*arguments):
+        gc.collect(0)
+        return buffered(*arguments)
+
+    buffered = _io.buffered
+    monkeypatch.setattr(_io, "buffered", collect_first)
+    with no_automatic_collection():
+        holder = [DROPPED["another's buffer"](spec, f"{home}/f")]
+        holder.append(holder)
+        del holder
+        gc.collect()
+    expect_loss(client, f"{home}/f")
 
 
 def test_a_finalizer_may_write_a_whole_file(client, home):
