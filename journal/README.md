@@ -149,6 +149,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [runs/namespace-sizes](runs/namespace-sizes.md) | What do a namenode and a night take at sizes a factor of ten apart? |
 | [runs/unsteady-scripts-and-suites](runs/unsteady-scripts-and-suites.md) | Which scripts of open bugs, and which tests of the integrations, could fail now and then? |
 | [runs/unsteady-tests](runs/unsteady-tests.md) | Which tests failed now and then, and why? |
+| [runs/unsteady-program-tests](runs/unsteady-program-tests.md) | Which races did a reading of the program's tests find? |
 | [scale](scale.md) | What gives way as the cluster and the namespace grow? |
 | [starved-clients](starved-clients.md) | Why did small crowds fail, and when should a client that has no processor time give up? |
 | [thousand-nodes](thousand-nodes.md) | What grows with 1,000 nodes and 24,000 tasks, and what can only separate machines tell? |
