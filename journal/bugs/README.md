@@ -218,8 +218,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
-| [draining-datanode-lets-snapshots-fill-the-disks](draining-datanode-lets-snapshots-fill-the-disks.md) | A drained datanode that still runs lifts the bound on a user's snapshots (open) |
 | [dropped-file-in-a-cycle-can-go-unreported](dropped-file-in-a-cycle-can-go-unreported.md) | A dropped file in a reference cycle can go unreported (open) |
+| [draining-datanode-lets-snapshots-fill-the-disks](draining-datanode-lets-snapshots-fill-the-disks.md) | A drained datanode that still ran lifted the bound on a user's snapshots |
 | [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |

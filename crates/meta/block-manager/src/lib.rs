@@ -420,16 +420,23 @@ impl BlockManager {
         Some((space, has_room))
     }
 
-    /// The space of the datanodes that report, and the free bytes that others may bring back: any number, if one's room
-    /// is not known. `None` while a new coordinator has yet to hear some datanode, or to find it silent.
+    /// The space, with only those bytes free that copies may take now, and the free bytes that other datanodes may bring back:
+    /// any number, if one's room is not known. `None` while a new coordinator has yet to hear some datanode, or to find it silent.
     pub fn space_and_room_to_return(&self) -> Option<(pactfs_types::block_manager::Space, u64)> {
         let registry = self.registry.read();
         registry.require_all_heard().ok()?;
-        // A write waits even for those that are written off, if it cannot be made without them.
-        let is_outage = registry.all().filter(|it| it.is_live()).count() < pactfs_types::config::COPIES_MIN.into();
-        let away = registry.all().filter(|it| !it.is_live() && !it.row.draining && (is_outage || !it.row.written_off));
-        let free_bytes = away.map(|it| it.last_room().map_or(u64::MAX, |room| room.free_bytes));
-        Some((self.admin.space_in(&registry), free_bytes.fold(0, u64::saturating_add)))
+        // A write waits even for those that are written off or drained, if it cannot be made without them.
+        let is_outage = !registry.are_enough(registry.all().filter(|it| it.is_in_service()));
+        let (mut free_bytes, mut returning_bytes) = (0_u64, 0_u64);
+        for datanode in registry.all() {
+            if datanode.is_open_to_copies() {
+                free_bytes = free_bytes.saturating_add(datanode.gauges.free_bytes);
+            } else if is_outage || datanode.stays() {
+                let room_bytes = datanode.last_room().map_or(u64::MAX, |room| room.free_bytes);
+                returning_bytes = returning_bytes.saturating_add(room_bytes);
+            }
+        }
+        Some((pactfs_types::block_manager::Space { free_bytes, ..self.admin.space_in(&registry) }, returning_bytes))
     }
 
     /// The disk that each block's pieces take, at least. It asks the datanodes, which takes a few heartbeats.

@@ -119,6 +119,12 @@ fn snapshots_do_not_let_a_user_fill_the_datanodes_while_a_larger_one_is_away() {
     cluster.start("dn4").unwrap();
     eventually("he may go on", || write().code == Some(0));
 
+    // It still reports its room, but takes no copies.
+    cluster.sh("pactfs admin drain dn4");
+    await_stop("that bob has removed or overwritten");
+    cluster.sh("pactfs admin undrain dn4");
+    eventually("he may go on", || write().code == Some(0));
+
     cluster.sh("pactfs cluster down --dir cluster
         for name in arb{1,2} nn{1,2,3} dn{1,2,3}; do pactfs cluster start --dir cluster $name; done");
     await_stop("that bob has removed or overwritten");

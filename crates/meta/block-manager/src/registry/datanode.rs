@@ -262,12 +262,13 @@ impl Datanode {
         self.gauges.free_bytes >= (block_bytes + sums_bytes).next_multiple_of(PAGE_BYTES).into()
     }
 
+    /// Whether it takes copies for as long as it has room.
+    pub fn is_open_to_copies(&self) -> bool {
+        self.is_in_service() && !self.is_in_maintenance() && !self.hangs() && self.disputed_rack().is_none()
+    }
+
     pub(super) fn takes_copies(&self, block_bytes: u32) -> bool {
-        self.is_in_service()
-            && !self.is_in_maintenance()
-            && !self.hangs()
-            && self.has_room(block_bytes)
-            && self.disputed_rack().is_none()
+        self.is_open_to_copies() && self.has_room(block_bytes)
     }
 
     pub(super) fn inherit(name: NodeName, row: DatanodeRow) -> Self {

@@ -32,8 +32,8 @@ impl Coordinator {
             checked = check_hoard(view, user, hoard.bytes);
             if checked.is_err() && hoard.may_fit {
                 return Err(Refusal::Busy(format!(
-                    "datanodes are down, and the rest have too little room beside the {} bytes that the snapshots or open \
-                     transactions of {} keep; start them, or delete or end those",
+                    "some datanodes are down or take no copies, and the rest have too little room beside the {} bytes that \
+                     the snapshots or open transactions of {} keep; bring them back, or delete or end those",
                     hoard.bytes, user.name
                 )));
             }
