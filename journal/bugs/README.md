@@ -272,7 +272,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failover-lets-drain-pass-open-blocks](failover-lets-drain-pass-open-blocks.md) | After a failover, `drain` and `forget` pass the last copies of an open transaction's blocks |
 | [failover-refuses-a-user-on-a-roomy-cluster](failover-refuses-a-user-on-a-roomy-cluster.md) | A restart or a failover had a user refused for their snapshots, on a cluster with room |
 | [failovers-prolong-a-dead-mounts-lease](failovers-prolong-a-dead-mounts-lease.md) | Failovers prolonged a dead mount's lease |
-| [failovers-stop-a-schedule-after-a-wrong-clock](failovers-stop-a-schedule-after-a-wrong-clock.md) | After a wrong clock, restarts keep a schedule from making any snapshot (open) |
+| [failovers-stop-a-schedule-after-a-wrong-clock](failovers-stop-a-schedule-after-a-wrong-clock.md) | After a wrong clock, restarts kept a schedule from making any snapshot |
 | [fault-runs-samples-cannot-resume](fault-runs-samples-cannot-resume.md) | A job that listed the folder in which it kept its side effects could not be resumed |
 | [fifteen-datanodes-cannot-code](fifteen-datanodes-cannot-code.md) | Fifteen datanodes in seven racks left many blocks uncoded |
 | [file-made-in-moving-folder-is-replaced](file-made-in-moving-folder-is-replaced.md) | A job with `replace = true` destroyed a file that was made in a folder while its task was moving that above the output |

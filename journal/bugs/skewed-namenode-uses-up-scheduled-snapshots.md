@@ -6,7 +6,7 @@
 
 **Fix.** A schedule follows a clock back only once one coordinator has seen it stay there for two periods, by its monotonic clock, or for two days if that is less. Going back and forth then makes no more snapshots than the time that it takes.
 
-**Cost.** After a clock has gone back, up to four periods pass with no snapshot, and more while no reign lasts for two. A jump forwards still makes one, since it cannot be told from a time in which the cluster was down.
+**Cost.** After a clock has gone back, up to four periods pass with no snapshot, and there were more while no reign lasted for two, until [the rule was changed](failovers-stop-a-schedule-after-a-wrong-clock.md). A jump forwards still makes one, since it cannot be told from a time in which the cluster was down.
 
 **Test.** `coordinators_whose_clocks_differ_do_not_use_up_a_schedule_or_stop_it`.
 

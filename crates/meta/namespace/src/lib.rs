@@ -48,6 +48,7 @@ pub use rows::key::{Key, KeyPart, Parts, Table};
 pub use rows::latest::DecidedRows;
 pub use rows::snapshot::Snapshot;
 pub use rows::view::{ReadView, Rows};
+pub use schedules::SnapshotAges;
 pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
 pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
 pub use sequencer::garbage::Garbage;

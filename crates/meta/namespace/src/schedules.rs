@@ -1,5 +1,6 @@
 //! The row of snapshot schedules, and the snapshots that the coordinator makes and deletes by it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_types::op::NamedSnapshot;
@@ -10,8 +11,11 @@ use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
 use crate::sequencer::{Draft, ROOT_OWNER};
 
-/// So that a schedule with a long period does not need a reign of weeks.
-const SETBACK_WAIT_MS_MAX: u64 = 2 * 24 * 3600 * 1000;
+/// So that a schedule with a long period does not miss a whole one.
+const LATENESS_MS_MAX: u64 = 2 * 24 * 3600 * 1000;
+
+/// By schedule, the least age that its newest snapshot has by monotonic clocks. It is needed only while the clock is set back.
+pub type SnapshotAges = BTreeMap<String, Duration>;
 
 /// Whether the clock is a period or more before the one that was last served.
 fn is_set_back(schedule: &Schedule, now_ms: u64) -> bool {
@@ -19,10 +23,11 @@ fn is_set_back(schedule: &Schedule, now_ms: u64) -> bool {
 }
 
 /// Each snapshot costs the oldest, and following a clock back makes two: one now, and one when a namenode whose clock is ahead
-/// takes over. So the clock must have stayed back for two periods, as timed by a monotonic one.
-fn is_to_be_served(schedule: &Schedule, now_ms: u64, set_back_for: Duration) -> bool {
-    let wait = Duration::from_millis(schedule.cadence.every_ms.saturating_mul(2).min(SETBACK_WAIT_MS_MAX));
-    schedule.is_due(now_ms) && (!is_set_back(schedule, now_ms) || set_back_for >= wait)
+/// takes over. So the next snapshot must be a period late, as timed by monotonic clocks.
+fn is_to_be_served(schedule: &Schedule, now_ms: u64, age: Option<&Duration>) -> bool {
+    let every_ms = schedule.cadence.every_ms;
+    let wait = Duration::from_millis(every_ms.saturating_add(every_ms.min(LATENESS_MS_MAX)));
+    schedule.is_due(now_ms) && (!is_set_back(schedule, now_ms) || age.is_some_and(|age| *age >= wait))
 }
 
 pub(crate) fn schedules_key() -> Key {
@@ -38,9 +43,8 @@ impl ReadView<'_> {
         self.schedules().by_name.values().any(|it| is_set_back(it, now_ms))
     }
 
-    /// `set_back_for` is how long [that](Self::is_clock_set_back) has been so.
-    pub fn has_schedule_to_serve(self, now_ms: u64, set_back_for: Duration) -> bool {
-        self.schedules().by_name.values().any(|it| is_to_be_served(it, now_ms, set_back_for))
+    pub fn has_schedule_to_serve(self, now_ms: u64, ages: &SnapshotAges) -> bool {
+        self.schedules().by_name.iter().any(|(name, it)| is_to_be_served(it, now_ms, ages.get(name)))
     }
 
     /// Oldest first, by position and not by any clock. Those of a schedule that has been removed do not count.
@@ -49,6 +53,13 @@ impl ReadView<'_> {
         let mut snapshots = Vec::from_iter(self.named_pins().filter(|pin| is_scheduled(pin, &schedules)));
         snapshots.sort_by_key(|pin| pin.position);
         snapshots
+    }
+
+    /// Each schedule, with the position of its newest snapshot if it has any.
+    pub fn newest_scheduled(self) -> BTreeMap<String, Option<Position>> {
+        let mut newest = BTreeMap::from_iter(self.schedules().by_name.into_keys().map(|name| (name, None)));
+        newest.extend(self.scheduled_snapshots().into_iter().filter_map(|it| Some((it.schedule?, Some(it.position)))));
+        newest
     }
 }
 
@@ -66,10 +77,10 @@ impl Draft {
 
     /// Names `position`, which must stay pinned until this batch is sealed, for each schedule that is due. It deletes those
     /// of the [`earlier`](ReadView::scheduled_snapshots) snapshots that such a schedule then no longer keeps.
-    pub fn serve_schedules(&mut self, position: Position, earlier: &[NamedSnapshot], set_back_for: Duration) {
+    pub fn serve_schedules(&mut self, position: Position, earlier: &[NamedSnapshot], ages: &SnapshotAges) {
         let (mut schedules, now_ms) = (self.view().schedules(), self.now_ms());
-        for (name, schedule) in schedules.by_name.iter_mut().filter(|(_, it)| is_to_be_served(it, now_ms, set_back_for))
-        {
+        let due = schedules.by_name.iter_mut().filter(|(name, it)| is_to_be_served(it, now_ms, ages.get(*name)));
+        for (name, schedule) in due {
             schedule.serve(now_ms);
             let own = earlier.iter().rev().filter(|pin| pin.schedule.as_ref() == Some(name));
             own.skip(schedule.cadence.keep as usize - 1).for_each(|pin| _ = self.expire_snapshot(pin.clone()));

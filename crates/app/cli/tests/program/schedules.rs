@@ -385,3 +385,27 @@ fn coordinators_whose_clocks_differ_do_not_use_up_a_schedule_or_stop_it() {
     let last = made_by(&cluster, Some("often"));
     eventually("it follows the clock back", || made_by(&cluster, Some("often")) != last);
 }
+
+#[test]
+fn short_reigns_add_up_until_a_schedule_follows_the_clock_back() {
+    let cluster = Cluster::new();
+    let skewed = crate::exiting::preload(&cluster, SKEWED_CLOCK);
+    let restart = |hours: u32| {
+        cluster.sh(&format!(
+            "for name in nn{{1,2,3}}; do pactfs cluster kill --dir cluster $name; done
+            for name in nn{{1,2,3}}; do HOURS={hours} {skewed} pactfs cluster start --dir cluster $name; done
+            pactfs mkdir -p /writable"
+        ))
+    };
+    restart(5);
+    cluster.sh("pactfs snapshot schedule set often --every 4s --keep 1");
+    restart(0);
+    let last = made_by(&cluster, Some("often"));
+    let has_followed = |_| {
+        // Each reign is to be well short of two periods.
+        cluster.sh("sleep 3");
+        restart(0);
+        made_by(&cluster, Some("often")) != last
+    };
+    assert!((0..20).any(has_followed), "no snapshot was made in twenty reigns");
+}

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_namespace::{ReadView, Sheddable};
+use pactfs_namespace::{ReadView, Sheddable, SnapshotAges};
 use pactfs_replica::Deposed;
 use pactfs_types::block_manager::Space;
 use pactfs_types::config::Layout;
@@ -15,9 +15,13 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{ErrorKind, Position};
 
+use super::snapshot_expiry::PositionCalendar;
 use crate::coordinator::Coordinator;
+use crate::txn_table;
 
 const PAUSE: Duration = Duration::from_millis(250);
+/// How often snapshots are dated while the clock is set back.
+const DATING_PAUSE: Duration = Duration::from_secs(1);
 /// Time for pruning to begin freeing what the last snapshot held, before another goes.
 const SHEDDING_PAUSE: Duration = Duration::from_secs(5);
 /// On disks with no byte free, any gain is over a tenth of what is.
@@ -34,18 +38,20 @@ struct Shortage {
 impl Coordinator {
     pub(crate) async fn serve_schedules_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let (mut looked_at, mut shortage) = (self.host.now(), None);
-        let mut set_back_since = None;
+        let mut dating_due = self.host.now();
         loop {
             self.host.sleep(PAUSE).await;
             if self.check_writable().is_err() || self.check_no_rollback().is_err() {
                 continue;
             }
             let now_ms = self.host.wall_clock().as_millis() as u64;
-            let (now, is_set_back) = (self.host.now(), ReadView::newest(&self.store).is_clock_set_back(now_ms));
-            set_back_since = is_set_back.then(|| set_back_since.unwrap_or(now));
-            let set_back_for = now - set_back_since.unwrap_or(now);
-            if ReadView::newest(&self.store).has_schedule_to_serve(now_ms, set_back_for) {
-                self.serve_schedules(set_back_for).await?;
+            let mut ages = SnapshotAges::new();
+            if self.host.now() >= dating_due && ReadView::newest(&self.store).is_clock_set_back(now_ms) {
+                ages = self.date_snapshots().await?;
+                dating_due = self.host.now() + DATING_PAUSE;
+            }
+            if ReadView::newest(&self.store).has_schedule_to_serve(now_ms, &ages) {
+                self.serve_schedules(ages).await?;
             }
             if self.host.now() >= looked_at + SHEDDING_PAUSE {
                 let before = std::mem::replace(&mut shortage, self.shortage().await);
@@ -66,12 +72,31 @@ impl Coordinator {
         ReadView::newest(&self.store).schedules().shed_ms.is_some_and(|shed_ms| now_ms.abs_diff(shed_ms) < ALERT_MS)
     }
 
-    async fn serve_schedules(self: &Arc<Self>, set_back_for: Duration) -> Result<(), Deposed> {
+    /// It stores what the ages are counted by, so that a successor goes on counting however short this reign is.
+    async fn date_snapshots(self: &Arc<Self>) -> Result<SnapshotAges, Deposed> {
+        let (this, store) = (self.clone(), self.store.clone());
+        let newest = self.host.blocking(move || ReadView::newest(&store).newest_scheduled()).await;
+        let dating = self.pipeline.submit(move |draft| {
+            let (now, mut calendar) = (this.served_time(), PositionCalendar::read(draft.view()));
+            txn_table::set_served_time(draft, now);
+            let positions = Vec::from_iter(newest.values().flatten().copied());
+            if positions.iter().any(|&taken| calendar.age_ms(taken, now).is_none()) {
+                calendar.note(now, draft.position(), &positions);
+                draft.set(txn_table::calendar_key(), &calendar);
+            }
+            // A schedule that has no snapshot has none to lose.
+            let age_ms = |taken: Option<Position>| taken.map_or(Some(u64::MAX), |it| calendar.age_ms(it, now));
+            newest.into_iter().filter_map(|(name, taken)| Some((name, Duration::from_millis(age_ms(taken)?)))).collect()
+        });
+        dating.await
+    }
+
+    async fn serve_schedules(self: &Arc<Self>, ages: SnapshotAges) -> Result<(), Deposed> {
         let (earlier, pins) = (self.scheduled_snapshots().await, self.pins.clone());
         // With no batch in flight, every removal after this position finds the snapshot, and leaves its tombstone.
         let serving = self.pipeline.submit_alone(move |draft| {
             let pin = pins.newest();
-            draft.serve_schedules(pin.position(), &earlier, set_back_for);
+            draft.serve_schedules(pin.position(), &earlier, &ages);
             pin
         });
         serving.await.map(drop)
