@@ -24,7 +24,15 @@ None of these was built:
 | Notice that a namenode's files are copies, by their inodes and times of birth. | It misses a disk's snapshot. It also raises the alarm when folders are moved to new disks, or the newer ones are copied back, where nothing is lost. |
 
 An independent reading accepted that argument, but not its conclusion. It shows that a commit must wait for some other disk, and not that no fix is possible.
-It found no promise that `rm` works with the datanodes down, and a majority of three or five named witnesses, or of arbiters with disks, would serve both commits and cold starts. So this can be fixed at a cost, and that has not been attempted.
+It found no promise that `rm` works with the datanodes down, and a majority of three or five named witnesses, or of arbiters with disks, would serve both commits and cold starts. So this can be fixed at a cost. We then worked that through on paper, and built nothing:
+
+1. Three datanodes are named as witnesses. A batch is confirmed only once two have synced its mark, and a cold start serves only once two have reported. Any two pairs meet, so the script's `mkdir` raises the alarm.
+2. The list of witnesses cannot be a mere row, since the older rows name the older list. Two of the old witnesses must sync each new list before it counts, and a cold start must follow that chain.
+3. So a list that has lost two can never be replaced safely. Two dead disks among thousands would stop every commit until an operator gave up the evidence, where repair now goes on alone. Five witnesses move that to three disks.
+4. The commits that register, forget or replace a datanode must pass without witnesses, or a cluster could neither start nor heal. Their rollback stays unseen.
+
+It needs a new record on datanodes, a call from the coordinator to them, and a hard disk's fsync in each batch. Arbiters cannot serve instead: there are two, so waiting for both stops commits at one death, and waiting for either stops a cold start at one.
+The messages that exist are not enough. A client gets a commit's mark only with receipts, and leaves it only with their datanodes. Holding each answer until a report quotes its mark would add up to two heartbeats to every `mkdir`.
 
 **Test.** [A script](../../bugs/open/rollback-that-no-datanode-heard-of).
 
