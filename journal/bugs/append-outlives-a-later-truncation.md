@@ -4,7 +4,7 @@
 
 **Cause.** `succeed_other_versions` does not wait for an older node once an `open` for writing has secured the newer one, and `must_wait_for_sibling` then puts the older append last. That always held for a call that came after the `open`. Since [the jam was fixed](opener-beside-appenders-jams-a-file.md) it holds for one that was waiting too, which used to fail with `EBUSY`.
 
-**Fix.** None was tried. An `open` could commit the older nodes after it has the lease and before it secures its node.
+**Fix.** None has been written. [Three were weighed](opener-swaps-one-threads-appends.md), and each leaves the cause or breaks a plain use.
 
 We keep the fix to the jam, which only widens this. Under load 15 of 1,766 appends were out of order with it, and 15 of 1,799 without; with outages, 11 against 3.
 
