@@ -400,8 +400,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-is-stale-by-its-own-chmod-behind-a-replaced-link](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) | A job is stale by its own `chmod` behind a link that was made afresh (open) |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
-| [job-logs-calls-a-map-and-its-duplicate-committed](job-logs-calls-a-map-and-its-duplicate-committed.md) | `job logs` shows both a map and its duplicate as committed (open) |
-| [job-logs-calls-revoked-attempts-committed](job-logs-calls-revoked-attempts-committed.md) | `job logs` shows attempts as committed whose work was thrown away (open) |
+| [job-logs-calls-a-map-and-its-duplicate-committed](job-logs-calls-a-map-and-its-duplicate-committed.md) | `job logs` shows both a map and its duplicate as committed |
+| [job-logs-calls-revoked-attempts-committed](job-logs-calls-revoked-attempts-committed.md) | `job logs` shows attempts as committed whose work was thrown away |
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
 | [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stayed up to date after another's `chmod` of a file that it then removed |
 | [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |

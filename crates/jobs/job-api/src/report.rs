@@ -233,6 +233,9 @@ pub struct AttemptReport {
 }
 
 impl AttemptReport {
+    /// The reason of an attempt that had been shown as committed. The stored format has no field for that.
+    pub const DISCARDED: &str = "its output was discarded for another attempt's";
+
     pub fn slot_ms(&self) -> u64 {
         self.duration_ms.saturating_mul(self.cores.into())
     }
@@ -241,6 +244,7 @@ impl AttemptReport {
     pub fn replaces(&self, other: &Self) -> bool {
         let certainty = |line: &Self| match line.outcome {
             _ if line.cause == Some(Interruption::WorkerLost) => 0,
+            AttemptOutcome::Superseded if line.reason == Self::DISCARDED => 6,
             AttemptOutcome::Running => 1,
             AttemptOutcome::Interrupted => 2,
             AttemptOutcome::Recomputed | AttemptOutcome::Failed | AttemptOutcome::Superseded => 3,

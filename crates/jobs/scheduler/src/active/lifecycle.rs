@@ -10,7 +10,7 @@ use futures::FutureExt;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{InputRules, Job, JobId, TaskId};
 use pactfs_job_api::win::{Seal, Win};
-use pactfs_job_api::{JobState, JobStatus, restore};
+use pactfs_job_api::{AttemptReport, JobState, JobStatus, restore};
 use pactfs_types::op::Detail;
 use pactfs_types::{Error, Result};
 
@@ -23,7 +23,7 @@ use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::{InputFiles, both};
 use crate::planning::provenance::{self, Manifest};
 use crate::planning::splits::{MapTask, SplitPlanner};
-use crate::progress::DeferredAction;
+use crate::progress::{DeferredAction, JobProgress};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
 
@@ -195,7 +195,7 @@ impl Active {
                 Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
             },
             DeferredAction::Fail(why) => (JobState::Failed, Some(why)),
-            DeferredAction::Publish => match self.await_workers_lines(&job).then(|()| self.publish(&job)).await {
+            DeferredAction::Publish => match self.complete_timeline(&job).then(|()| self.publish(&job)).await {
                 Ok(state) => (state, None),
                 Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
             },
@@ -224,6 +224,27 @@ impl Active {
         while self.host.now() < deadline && self.read(lacks_lines) {
             self.host.sleep(TICK).await;
         }
+    }
+
+    /// Sees that it shows as committed the attempts that the job is about to publish, and no others.
+    async fn complete_timeline(self: &Arc<Self>, job: &Job) {
+        self.await_workers_lines(job).await;
+        let tasks = self.read(|board| board.jobs.get(&job.id).map(JobProgress::misreported_tasks));
+        let Some(tasks) = tasks.filter(|tasks| !tasks.is_empty()) else { return };
+        let wanted = |line: &AttemptReport| tasks.contains(&TaskId { stage: line.stage, index: line.task });
+        // Memory is read first, since lines move from there to the filesystem.
+        let mut lines = self.read(|board| board.jobs.get(&job.id).map(|job| job.unsaved.clone())).unwrap_or_default();
+        lines.retain(|(_, line)| wanted(line));
+        let name = job.name();
+        match persist(&self.host, || self.ledger.saved_lines(&name, wanted)).await {
+            Ok(saved) => lines.extend(saved),
+            Err(error) => return tracing::warn!(job = job.spec.name, %error, "cannot correct a job's logs"),
+        }
+        self.step(|board| {
+            if let Some(job) = board.jobs.get_mut(&job.id).filter(|now| now.job.is_same_round(job)) {
+                job.correct_lines(lines);
+            }
+        });
     }
 
     /// Returns how the job ends.

@@ -222,6 +222,20 @@ impl Ledger {
         }
     }
 
+    /// The saved lines that are `wanted`, with their stderr for as long as the datanodes give it.
+    pub async fn saved_lines(&self, name: &JobName, wanted: impl Fn(&AttemptReport) -> bool) -> Result<Timeline> {
+        let (mut timeline, mut after, mut is_readable) = (Vec::new(), None, true);
+        loop {
+            let (lines, next_after) = self.read_pages(name, after, |it| is_readable && wanted(it)).await?;
+            is_readable &= lines.iter().all(|(_, report)| report.stderr != NOT_READ);
+            timeline.extend(lines.into_iter().filter(|(_, report)| wanted(report)));
+            after = next_after;
+            if after.is_none() {
+                return Ok(timeline);
+            }
+        }
+    }
+
     /// A page's file is read only if one of its lines `wants_stderr`.
     async fn read_pages(
         &self,

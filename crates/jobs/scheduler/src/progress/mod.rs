@@ -19,8 +19,10 @@
 //! | `runs` | what a job does about runs that are lost or found |
 //! | `tally` | attempts' numbers, the counters, the timeline and the status |
 //! | `winners`, with `doubt` | which attempt committed, if its worker cannot say |
+//! | `corrections` | the lines of attempts whose wins did not last, or came to count later |
 //! | `log_feed` | recent stderr, for those who follow the job |
 
+mod corrections;
 pub(crate) mod doubt;
 mod giving_up;
 mod log_feed;
@@ -108,6 +110,10 @@ pub(crate) struct JobProgress {
     counted: FxHashSet<AttemptId>,
     /// The lines of attempts that may have committed, whatever those say. A later line replaces such a one.
     in_doubt: BTreeMap<(TaskId, AttemptId), AttemptReport>,
+    /// In a job with reduces: the attempts that have a line as committed.
+    shown_committed: FxHashSet<(TaskId, AttemptId)>,
+    /// The attempt that each reduce's record names.
+    reduce_winners: BTreeMap<u32, AttemptId>,
     started_ms: Option<u64>,
     waste: Waste,
     attempts: u64,
@@ -181,6 +187,8 @@ impl JobProgress {
             restored: BTreeMap::new(),
             counted: FxHashSet::default(),
             in_doubt: BTreeMap::new(),
+            shown_committed: FxHashSet::default(),
+            reduce_winners: BTreeMap::new(),
             started_ms: None,
             waste: Waste::default(),
             attempts: 0,
@@ -337,6 +345,9 @@ impl JobProgress {
     fn count_win(&mut self, id: TaskId, win: &Win) {
         // Another attempt may have read what the first did not.
         self.has_read_data |= win.has_rows();
+        if let Some(winner) = win.winner.as_ref().filter(|_| id.stage == Stage::Reduce) {
+            self.reduce_winners.insert(id.index, winner.id);
+        }
         if std::mem::replace(&mut self.task(id).won, true) {
             return;
         }

@@ -84,6 +84,9 @@ impl JobProgress {
         if replaced.is_none() && self.counted.contains(&id) {
             return false;
         }
+        if report.outcome == AttemptOutcome::Committed && self.job.spec.reduce.is_some() {
+            self.shown_committed.insert((task, id));
+        }
         // A worker that was given up may yet tell how its attempt really ended.
         if is_in_doubt(report) {
             self.in_doubt.insert((task, id), report.clone());
@@ -108,7 +111,7 @@ impl JobProgress {
         true
     }
 
-    fn change_totals(&mut self, report: &AttemptReport, change: fn(u64, u64) -> u64) {
+    pub(super) fn change_totals(&mut self, report: &AttemptReport, change: fn(u64, u64) -> u64) {
         let (wasted_cpu_ms, moved_bytes) =
             if report.outcome == AttemptOutcome::Committed { (0, report.moved_bytes) } else { (report.cpu_ms, 0) };
         let parts = [

@@ -1,6 +1,7 @@
 //! The board's decisions, scripted with a clock that we turn by hand.
 
 pub(crate) mod backoff;
+mod corrections;
 mod crews;
 mod interleavings;
 mod lost_runs;

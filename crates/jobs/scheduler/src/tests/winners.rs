@@ -15,7 +15,7 @@ impl Scenario {
     }
 
     /// Ends the job. Its timeline must not depend on the order of its pages, and its totals must be that timeline's.
-    fn final_timeline(&mut self) -> Vec<AttemptReport> {
+    pub(super) fn final_timeline(&mut self) -> Vec<AttemptReport> {
         let job = self.board.halt(JOB).unwrap();
         let merge = |mut all: BTreeMap<_, _>, (id, line): &(AttemptId, AttemptReport)| {
             if all.get(id).is_none_or(|known| line.replaces(known)) {

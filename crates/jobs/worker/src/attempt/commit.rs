@@ -194,7 +194,9 @@ impl RunningAttempt {
         }
         // The attempt that it repeats had read little, or would have saved its run.
         let rows = if wire::encode(&rows).len() > NOTED_READS_BYTES_MAX { TaskRows::TooMany } else { rows };
-        let win = self.with_run(Win { input_bytes, ..Win::default() }.with_rows(rows), recipe, &run.index);
+        // The same run is still that of the attempt which first made it.
+        let winner = (recipe != wanted).then(|| self.as_winner());
+        let win = self.with_run(Win { input_bytes, winner, ..Win::default() }.with_rows(rows), recipe, &run.index);
         self.hold_run(&win, run);
         if recipe != wanted || !self.assignment.run.save {
             return Ok(AttemptVerdict::Recomputed(win));

@@ -106,6 +106,30 @@ fn a_map_that_prints_random_numbers_has_its_reduces_redone() {
 }
 
 #[test]
+fn only_the_attempts_that_made_the_output_are_shown_as_committed() {
+    let story = Story::begin("stamp=$RANDOM$RANDOM$RANDOM; echo $stamp >&2", "", "hash");
+    story.lose_holder();
+    let rig = story.end();
+    let check = || {
+        let mut shown = rig.attempts("job");
+        shown.retain(|attempt| attempt.outcome == AttemptOutcome::Committed);
+        shown.sort_by_key(|attempt| (attempt.stage, attempt.task));
+        let (maps, reduces) = shown.split_at(shown.partition_point(|attempt| attempt.stage == Stage::Map));
+        let output = rig.output("job");
+        let stamps = BTreeSet::from_iter(output.lines().map(|line| line.split_once('\t').unwrap().1.to_owned()));
+        let logged = maps.iter().map(|map| format!("{} {}", map.task, map.stderr.trim()));
+        // An attempt that ends just as its job falls back has no stderr.
+        let is_right = maps.len() == MAPS && logged.zip(&stamps).all(|(logged, stamp)| stamp.starts_with(&logged));
+        assert!(is_right, "{stamps:?} {shown:#?}");
+        assert_eq!(Vec::from_iter(reduces.iter().map(|reduce| reduce.task)), [0, 1, 2, 3], "{shown:#?}");
+    };
+    check();
+    rig.restart("worker1");
+    rig.await_tidiness();
+    check();
+}
+
+#[test]
 fn a_recomputation_that_fails_does_not_fail_the_job() {
     let story = Story::begin("[ $PACTFS_ATTEMPT != 0 ] || [ ! -e $LOCAL/reduces-run ]; stamp=0", "", "hash");
     story.lose_holder();
