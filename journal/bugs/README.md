@@ -600,7 +600,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-appender-gives-an-opener-a-stale-descriptor](own-appender-gives-an-opener-a-stale-descriptor.md) | A program that opens a file and writes at once gets `ESTALE`, if its own mount and another append (open) |
-| [own-chmod-hides-a-refusal-in-a-snapshot](own-chmod-hides-a-refusal-in-a-snapshot.md) | A job's own `chmod` hides a refusal that it met in a snapshot (open) |
+| [own-chmod-hides-a-refusal-in-a-snapshot](own-chmod-hides-a-refusal-in-a-snapshot.md) | A job's own `chmod` hides a refusal that it met in a snapshot |
 | [own-chmod-hides-new-rights-behind-a-link-in-a-snapshot](own-chmod-hides-new-rights-behind-a-link-in-a-snapshot.md) | A job's own `chmod` hid another's of what it read in a snapshot |
 | [own-link-makes-job-stale](own-link-makes-job-stale.md) | A job was called stale for a link that it had made, copied or moved something through |
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |

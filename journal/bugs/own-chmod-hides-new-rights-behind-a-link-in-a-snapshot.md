@@ -12,6 +12,6 @@ nobody else has changed any, and all were within reach both when it began and wh
 
 **Cost.** A request for each name on such a path. A job is stale once if a task was refused by a closed folder that the job then opened, or if it changed the rights behind a link that has since been removed.
 
-**Tried since.** An independent test found that it caused two bugs, and judged neither worse than this one: [a hidden refusal](own-chmod-hides-a-refusal-in-a-snapshot.md), and [needless staleness](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md). Both are open.
+**Tried since.** An independent test found that it caused two bugs, and judged neither worse than this one: [a hidden refusal](own-chmod-hides-a-refusal-in-a-snapshot.md), and [needless staleness](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md). The first has been fixed.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

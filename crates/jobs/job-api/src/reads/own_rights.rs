@@ -2,15 +2,17 @@
 //!
 //! That is decided by today's permissions of the inodes that the path passes in the snapshot, and by whether those are still within
 //! the user's reach. So the path is walked there, and each inode is then found wherever it is today.
+//!
+//! The job's own changes lead on from the rights that it began with. So they explain nothing of a task that has met others.
 
 use std::collections::{HashMap, HashSet};
 
-use pactfs_client::Look;
+use pactfs_client::{Look, rights_digest, rights_probe};
 use pactfs_types::op::{Answer, Op, Rights, Step, StepResult};
 use pactfs_types::site::{SITE_SETTING, SiteSetting, link_destination};
 use pactfs_types::{ErrorKind, FsPath, InodeId, Position, Result};
 
-use super::digests::{Ask, answers, each, missing};
+use super::digests::{Ask, Digest, answers, each, missing};
 use super::permissions::attributes;
 use super::rows::JobRows;
 
@@ -28,15 +30,17 @@ impl JobRows {
         let looks = Vec::from_iter(seen.iter().map(|(look, _)| look).filter(|_| !own.is_empty()));
         let present = answers(now, &looks, None).await?;
         for ((look, then), answer) in seen.into_iter().zip(present) {
-            let passed = match &look {
+            let way = match &look {
                 Look::SnapshotRights(name, path) if answer != then => walk(&Snapshot { files: now, name }, path).await,
                 _ => continue,
             };
-            let passed = match passed {
+            let way = match way {
+                Ok(Some(way)) => way,
                 Err(error) if error.kind.ends_transaction() => return Err(error),
-                passed => passed.ok().flatten().unwrap_or_default(),
+                _ => continue,
             };
-            if passed.iter().any(|(inode, _)| own.contains(inode)) && self.are_left_alone(&passed, now, pinned).await? {
+            let is_touched = way.passed.iter().any(|(inode, _)| own.contains(inode));
+            if is_touched && self.has_alone_changed(&way, then, now, pinned).await? {
                 self.carried.remove(&(look.clone(), then));
                 self.carried.insert((look, answer));
             }
@@ -44,16 +48,27 @@ impl JobRows {
         Ok(())
     }
 
-    /// Whether each was within reach when the job began and is so now, and nobody else has changed its attributes.
-    async fn are_left_alone(
+    /// Whether the rights that a task has `met` are those of the job's start, each inode was within reach then and is so now, and
+    /// nobody else has changed its attributes.
+    async fn has_alone_changed(
         &self,
-        passed: &[(InodeId, FsPath)],
+        Way { passed, end, rest }: &Way,
+        met: Digest,
         now: &impl Ask,
         pinned: (&impl Ask, Position),
     ) -> Result<bool> {
         let Some((then, today)) = locate(pinned.0, passed).await?.zip(locate(now, passed).await?) else {
             return Ok(false);
         };
+        // The named snapshot can only refuse more than the job's own does. So if the answers agree, the task met no later change.
+        let place = passed.iter().rposition(|(_, path)| path == end).map(|index| &then[index]);
+        let Some(Ok(path)) = place.map(|place| rest.iter().try_fold(place.clone(), |path, name| path.join(name)))
+        else {
+            return Ok(false);
+        };
+        if rights_digest(&pinned.0.ask(rights_probe(&path).into()).await?)? != met.0 {
+            return Ok(false);
+        }
         let present = attributes(now, &today).await?;
         Ok(self.first_with_new_attributes(now, pinned, &then, &present, 0).await?.is_none())
     }
@@ -74,8 +89,17 @@ async fn one(files: &impl Ask, op: Op) -> Result<Result<Answer, ErrorKind>> {
     each(files, vec![op]).await?.pop().ok_or_else(missing)
 }
 
-/// The inodes that `path` passes, up to its end or to a folder that is closed. Gives nothing if anything else stops it.
-async fn walk(files: &impl Ask, path: &FsPath) -> Result<Option<Vec<(InodeId, FsPath)>>> {
+/// How far a path leads: to its end, or to a folder that is closed.
+struct Way {
+    passed: Vec<(InodeId, FsPath)>,
+    /// That of one of them.
+    end: FsPath,
+    /// The names that lie behind a closed folder.
+    rest: Vec<String>,
+}
+
+/// Gives nothing if anything but a closed folder stops it.
+async fn walk(files: &impl Ask, path: &FsPath) -> Result<Option<Way>> {
     let (mut at, mut passed, mut links_followed) = (FsPath::root(), vec![(InodeId::ROOT, FsPath::root())], 0);
     let mut names = Vec::from_iter(path.as_str().rsplit('/').map(str::to_owned));
     while let Some(name) = names.pop() {
@@ -89,8 +113,13 @@ async fn walk(files: &impl Ask, path: &FsPath) -> Result<Option<Vec<(InodeId, Fs
         };
         let Ok(Answer::Stat(stat)) = one(files, Op::Stat { path: next.clone(), follow: false }).await? else {
             let rights = Rights { read: false, write: false, execute: true, own: false };
-            let is_closed = matches!(one(files, Op::CheckRights { path: at, rights }).await?, Err(ErrorKind::Denied));
-            return Ok(is_closed.then_some(passed));
+            let entered = one(files, Op::CheckRights { path: at.clone(), rights }).await?;
+            let rest = std::iter::once(name).chain(names.into_iter().rev()).filter(|name| !matches!(&**name, "" | "."));
+            return Ok(matches!(entered, Err(ErrorKind::Denied)).then(|| Way {
+                passed,
+                end: at,
+                rest: rest.collect(),
+            }));
         };
         passed.push((stat.inode, next.clone()));
         let Some(target) = stat.target else {
@@ -110,7 +139,7 @@ async fn walk(files: &impl Ask, path: &FsPath) -> Result<Option<Vec<(InodeId, Fs
         }
         names.extend(link_destination(site.as_ref(), &target).rsplit('/').map(str::to_owned));
     }
-    Ok(Some(passed))
+    Ok(Some(Way { passed, end: at, rest: Vec::new() }))
 }
 
 /// Where the inodes that a [`walk`] has passed are. Gives nothing if one has gone, or is out of reach.

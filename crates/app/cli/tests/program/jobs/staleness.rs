@@ -590,6 +590,41 @@ fn a_jobs_own_mode_hides_no_change_that_others_make_to_its_rights_in_a_snapshot(
 }
 
 #[test]
+fn a_jobs_own_mode_hides_no_refusal_that_others_caused_for_a_moment_in_a_snapshot() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /out; pactfs chown ada /out");
+    for (name, read, own) in
+        [("plain", "d/f", "750 /plain/d"), ("linked", "link", "750 /linked/d"), ("closed", "d/f", "0 /closed/d")]
+    {
+        rig.sh(&format!(
+            "top=/{name}; echo r | pactfs put - $top/d/f; pactfs chmod 755 $top/d/f; pactfs ln -s d/f $top/link
+             pactfs chown ada $top/d; pactfs chown ada $top/d/f; pactfs snapshot create {name}"
+        ));
+        let (begun, read_it) = (format!("{name}-begun"), format!("{name}-read"));
+        let stages = format!(
+            "duplicates = false\nmap.command = '''{FAILPOINT}; failpoint {begun}
+                 pactfs cat --at {name} /{name}/{read} || echo refused; failpoint {read_it}; pactfs chmod {own}'''"
+        );
+        let spec = rig.spec(name, "/in", &stages);
+        rig.arm(&begun);
+        rig.arm(&read_it);
+        rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
+        for (failpoint, mode) in [(&begun, 0), (&read_it, 755)] {
+            rig.reach(failpoint);
+            rig.sh(&format!("pactfs chmod {mode} /{name}/d/f"));
+            rig.release(failpoint);
+        }
+        rig.sh(&format!("pactfs --cluster ada.toml job wait {name}"));
+        assert_eq!(rig.output(name), "refused\n");
+        check_says(
+            &rig.refused(&format!("pactfs --cluster ada.toml job run {spec}")),
+            &[&format!("in the snapshot {name}")],
+        );
+    }
+}
+
+#[test]
 fn a_job_is_stale_once_its_tasks_would_be_let_into_what_a_link_in_a_snapshot_leads_to() {
     let rig = Rig::new(1, 1);
     rig.add_user("ada", "lab");
