@@ -43,7 +43,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
-use pactfs_types::op::{Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
+use pactfs_types::op::{Detail, Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
 use pactfs_types::{Error, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
@@ -202,13 +202,22 @@ pub async fn export(
 ) -> Result<Tally> {
     let top = files.lstat(path).await?;
     ensure!(top.kind == Kind::Dir, "{path} is not a folder; `get` copies one file");
+    // A refusal comes before anything is made.
+    files.run(vec![Op::List { path: path.clone(), after: None, limit: 1, detail: Detail::Stats }]).await?;
     let accounts = if keeps_owners { LocalAccounts::default() } else { LocalAccounts::by_number() };
-    let tree = LocalTree::open_or_make(local, accounts)?;
-    // The snapshot comes after the turn, so that whoever writes last has the newest.
-    let _turn =
-        ExportTurn::take(local, patience, on_wait).await.with_context(|| format!("cannot lock {}", local.display()))?;
-    let fence = Arc::new(Fence::raise(&tree, local).with_context(|| format!("cannot write in {}", local.display()))?);
+    let is_there = |path: &Path| path.symlink_metadata().is_ok();
+    let to_make = Vec::from_iter(local.ancestors().take_while(|folder| !is_there(folder)));
     let has_changed = Arc::<AtomicBool>::default();
+    let stopped = |error| match has_changed.load(Ordering::Relaxed) || to_make.iter().any(|folder| is_there(folder)) {
+        true => Error::unknown(format!("the export stopped, and has changed {}: {error:#}", local.display())).into(),
+        false => error,
+    };
+    let tree = LocalTree::open_or_make(local, accounts).map_err(stopped)?;
+    // The snapshot comes after the turn, so that whoever writes last has the newest.
+    let turn = ExportTurn::take(local, patience, on_wait).await;
+    let _turn = turn.with_context(|| format!("cannot lock {}", local.display())).map_err(stopped)?;
+    let fence = Fence::raise(&tree, local).with_context(|| format!("cannot write in {}", local.display()));
+    let fence = Arc::new(fence.map_err(stopped)?);
     let pass = async || {
         fence.begin_pass()?;
         progress.set_position(0);
@@ -237,10 +246,7 @@ pub async fn export(
         copied = pass().await;
     }
     let lowered = fence.lower().with_context(|| format!("cannot finish {}", local.display()));
-    copied.and_then(|tally| lowered.map(|()| tally)).map_err(|error| match has_changed.load(Ordering::Relaxed) {
-        true => Error::unknown(format!("the export stopped, and has changed {}: {error:#}", local.display())).into(),
-        false => error,
-    })
+    copied.and_then(|tally| lowered.map(|()| tally)).map_err(stopped)
 }
 
 /// Makes the draft like `source`, but for the stamp of its top.

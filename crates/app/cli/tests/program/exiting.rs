@@ -40,6 +40,7 @@ fn a_command_fails_if_its_output_is_refused_as_it_closes() {
     let cluster = Cluster::new();
     let refused = preload(&cluster, CLOSE_FAILS);
     cluster.put("/tree/file", &random_bytes(100_000));
+    cluster.sh("mkdir exported");
     let printing = ["cat /tree/file", "get /tree/file -", "get /tree/file /dev/stdout", "ls -R /", "stat /", "status"];
     for command in printing.into_iter().chain(["get -r /tree copy", "export /tree exported"]) {
         cluster.try_sh(&format!("{refused} pactfs {command} > out")).failed(1, "uota exceeded");

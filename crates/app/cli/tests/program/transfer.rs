@@ -337,7 +337,7 @@ fn an_export_names_no_file_that_the_disk_has_not_taken() {
         int fdatasync(int file) { errno = EIO; return -1; }
         int syncfs(int file) { errno = EIO; return -1; }",
     );
-    cluster.sh("echo small > small; echo old | pactfs put - /tree/reads; pactfs export /tree copy");
+    cluster.sh("echo small > small; echo old | pactfs put - /tree/reads; pactfs export /tree copy; mkdir fresh");
     for file in ["small", "large"] {
         cluster.sh(&format!("pactfs put {file} /tree/reads"));
         for copy in ["copy", "fresh"] {
@@ -405,7 +405,7 @@ fn an_import_finds_its_draft_however_the_destination_is_spelt() {
 #[test]
 fn owners_are_not_guessed_when_the_user_database_fails() {
     let cluster = Cluster::new();
-    cluster.sh("mkdir tree; touch tree/file; pactfs import tree /tree");
+    cluster.sh("mkdir tree back; touch tree/file; pactfs import tree /tree");
     for (by_id, by_name) in [("getpwuid_r", "getpwnam_r"), ("getgrgid_r", "getgrnam_r")] {
         let fail = |call| format!("int {call}() {{ return errno = EIO; }}");
         let failing = preload(&cluster, &format!("#include <errno.h>\n{}{}", fail(by_id), fail(by_name)));
@@ -467,7 +467,9 @@ fn an_export_waits_for_its_turn_no_longer_than_its_timeout() {
     let above = std::fs::File::open(cluster.scratch()).unwrap();
     // To an export this looks like the marks of another.
     rustix::fs::fcntl_lock(&above, rustix::fs::FlockOperation::LockShared).unwrap();
-    cluster.try_sh("timeout 100 pactfs export / copy --timeout 10s").failed(1, "another export still writes");
+    cluster
+        .try_sh("mkdir copy; timeout 100 pactfs export / copy --timeout 10s")
+        .failed(1, "another export still writes");
 }
 
 #[test]
@@ -675,6 +677,20 @@ fn an_export_that_fails_exits_1_only_if_it_has_changed_no_name() {
         echo x | pactfs put - /two/closed/new");
     let failing = preload(&cluster, "#include <errno.h>\nint fdatasync(int file) { errno = EIO; return -1; }");
     cluster.try_sh(&format!("{failing} pactfs export /two two")).failed(3, "Input/output error");
+}
+
+#[test]
+fn an_export_that_has_made_its_destination_exits_3_if_it_fails() {
+    let cluster = Cluster::new();
+    cluster.add_user("ada", "lab");
+    cluster.sh("echo x | pactfs put - /closed/f; pactfs chmod 700 /closed");
+    cluster.try_sh("pactfs --cluster ada.toml export /closed above/new").failed(1, "/closed");
+    assert!(!cluster.scratch().join("above").exists());
+    cluster.sh("pactfs mkdir /open; pactfs mv /closed /open/closed");
+    cluster.try_sh("pactfs --cluster ada.toml export /open above/new").failed(3, "/closed");
+    let too_long = "n".repeat(300);
+    cluster.try_sh(&format!("pactfs export /open {too_long}")).failed(1, "cannot make");
+    cluster.try_sh(&format!("pactfs export /open made/{too_long}")).failed(3, "cannot make");
 }
 
 #[test]
