@@ -252,7 +252,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
-| [failed-cache-block-refuses-all-later-writes](failed-cache-block-refuses-all-later-writes.md) | A cache's failed block leaves all later writes refused (open) |
+| [failed-cache-block-refuses-all-later-writes](failed-cache-block-refuses-all-later-writes.md) | A cache's failed block leaves all later writes refused |
 | [failed-close-commits-afterwards](failed-close-commits-afterwards.md) | The writes of a failed `close` committed afterwards |
 | [failed-close-commits-beside-another-appender](failed-close-commits-beside-another-appender.md) | The writes of a failed `close` commit later beside another appender (open) |
 | [failed-fsync-is-vouched-for-after-restart](failed-fsync-is-vouched-for-after-restart.md) | A namenode vouched for a record whose fsync had failed |

@@ -9,6 +9,7 @@ import contextlib
 import os
 import threading
 import uuid
+from collections import deque
 from collections.abc import Callable, Iterable
 
 import fsspec
@@ -20,6 +21,7 @@ from fsspec.implementations.cached import (
     WriteCachedTransaction,
 )
 from fsspec.implementations.zip import ZipFileSystem
+from fsspec.transaction import Transaction
 
 from . import _callers, errors
 
@@ -78,16 +80,21 @@ def key_for_cache(path: str, version: Callable[[str], str]) -> str:
 def check_is_no_caches_upload() -> None:
     """A cache that was met too late has written to the copy that all its users share."""
     if call := _callers.call_of(LocalTempFile.commit):
-        copies = [call.f_locals["self"]]
+        copies = [copy := call.f_locals["self"]]
+        if listed := copy.fs._transaction:
+            # Its abort would fail to remove this copy again, and older versions then leave it open.
+            listed.files = deque(each for each in listed.files if each.fn != copy.fn)
     elif call := _callers.call_of(WholeFileCacheFileSystem.commit_many):
         copies = list(call.f_locals["open_files"])
-    elif call := _callers.call_of(WriteCachedTransaction.complete):
-        transaction = call.f_locals["self"]
-        # It ends here. Older versions leave it open if the upload fails, and it would swallow later writes.
-        transaction.fs._intrans, transaction.fs._transaction = False, None
-        copies = list(transaction.files)
+    elif _callers.call_of(WriteCachedTransaction.complete):
+        copies = []
     else:
         return
+    if ending := _callers.call_of(WriteCachedTransaction.complete) or _callers.call_of(Transaction.complete):
+        transaction = ending.f_locals["self"]
+        # It ends here. Older versions leave it open if the upload fails, and later writes would be swallowed or refused.
+        transaction.fs._intrans, transaction.fs._transaction = False, None
+        copies.extend(transaction.files)
     for copy in copies:
         with contextlib.suppress(FileNotFoundError):
             os.remove(copy.fn)

@@ -25,8 +25,8 @@ from fsspec.implementations.dirfs import DirFileSystem
 from pactfs import errors
 
 
-def open_bug(name, raises=AssertionError, when=True):
-    return pytest.mark.xfail(when, reason=name, raises=raises, strict=True)
+def open_bug(name, raises=AssertionError):
+    return pytest.mark.xfail(reason=name, raises=raises, strict=True)
 
 
 @pytest.fixture
@@ -208,14 +208,6 @@ def test_the_end_of_a_refused_nested_transaction_commits_nothing_of_the_block(cl
         spec.pipe(f"{home}/half", b"1")
         save_index()
     assert client.listdir(home) == []
-
-
-@open_bug("failed-cache-block-refuses-all-later-writes", raises=errors.Invalid, when=fsspec.__version__ < "2025")
-def test_writes_work_again_after_the_block_of_a_cache_over_a_folder_has_failed(spec, home, tmp_path):
-    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
-    with pytest.raises(OSError), cache.transaction:
-        cache.pipe("f", b"1")
-    spec.pipe(f"{home}/later", b"")
 
 
 @open_bug("nested-block-ends-a-wrappers-transaction")

@@ -145,3 +145,15 @@ def test_info_does_not_drop_an_exclusive_create(client, home):
         write(cache, f"{top}f")
         cache.info(f"{top}f")
     assert client.read(f"{home}/f") == b"theirs"
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_writes_work_again_after_the_block_of_a_cache_over_a_folder_has_failed(client, home, tmp_path, is_closed):
+    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
+    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
+    with pytest.raises(OSError), cache.transaction:
+        file = cache.open("f", "wb")
+        if is_closed:
+            file.close()
+    spec.pipe(f"{home}/later", b"")
+    assert client.listdir(home) == ["later"]
