@@ -684,7 +684,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [refused-mkdirs-fill-coordinator](refused-mkdirs-fill-coordinator.md) | A refused `mkdir -p` stayed in the coordinator's memory, uncounted |
 | [refused-move-bars-own-removals](refused-move-bars-own-removals.md) | After a refused move of a folder, a task could not remove its own file there |
 | [refused-move-becomes-removal](refused-move-becomes-removal.md) | A failed job lost a file that Python had moved into its output |
-| [refused-nested-transactions-end-commits-the-outer](refused-nested-transactions-end-commits-the-outer.md) | Ending a refused nested transaction commits the outer one (open) |
+| [refused-nested-transactions-end-commits-the-outer](refused-nested-transactions-end-commits-the-outer.md) | Ending a refused nested transaction commits the outer one |
 | [refused-restore-says-that-nothing-changed](refused-restore-says-that-nothing-changed.md) | A refused restore said that nothing was changed |
 | [refused-resume-forgets-progress](refused-resume-forgets-progress.md) | After a refusal to resume it, a job with reduces showed no finished task |
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |

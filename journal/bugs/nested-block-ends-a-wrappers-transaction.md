@@ -4,8 +4,10 @@
 
 **Cause.** fsspec's own transaction clears `_intrans` at the inner block's end, and that flag is all by which we know to refuse.
 
-**Fix.** None has been tried.
+**Fix.** When we meet a `filecache` or a `DirFileSystem`, it gets a transaction that follows [the rule of `spec.transaction`](refused-nested-transactions-end-commits-the-outer.md): an inner one is refused, and the block stays as it was. Two nested blocks never ended well, since the outer one's end raised `AttributeError`.
 
-**Test.** `test_a_wrappers_failed_block_removes_nothing_after_a_nested_one` is expected to fail.
+**Still open** for a wrapper that is given another ready wrapper, if its block begins before its first call on us, since it then has fsspec's own transaction. So has `blockcache`, which cannot read from pactfs at all. A block within a `start_transaction` takes that over, and ends it.
+
+**Test.** `test_a_wrappers_block_still_refuses_changes`, in `test_nesting.py`. `test_the_failed_block_of_a_cache_that_has_yet_to_call_pactfs_removes_nothing_after_a_nested_one` is expected to fail.
 
 **Found by.** An independent test of the Python package's fixes.

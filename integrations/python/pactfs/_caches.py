@@ -24,7 +24,7 @@ from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSyst
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import make_instance
 
-from . import _drafts, _io, _layers, _losses, _parquet, _wrappers, errors
+from . import _drafts, _io, _layers, _losses, _nesting, _parquet, _wrappers, errors
 from ._backend import Backend, BoundFileSystem, on_top_of
 from ._client import Client
 from ._drafts import Draft, Finished
@@ -258,6 +258,8 @@ def _open_draft(cache: Any, path: str, mode: str, compression: str | None, optio
 
 class FileCache(WholeFileCacheFileSystem):
     """A cache hands all attributes but those that fsspec lists to the filesystem beneath, so helpers are functions."""
+
+    transaction_type: Any = _nesting.WrappersTransaction
 
     def __reduce__(self) -> Any:
         return make_instance, (type(self)._adopted_from, self.storage_args, self.storage_options)

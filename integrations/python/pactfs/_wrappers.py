@@ -15,8 +15,10 @@ from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations.cached import CachingFileSystem, WriteCachedTransaction
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.transaction import Transaction
 
-from . import _callers, errors
+from . import _callers, _nesting, errors
 
 # A cache is no further up the stack than this from its first call on us, even through other wrappers.
 _FRAMES_MAX = 12
@@ -43,6 +45,8 @@ def adopt_calling_caches() -> None:
 
             adopt(cache)
             _caches[id(cache)] = cache
+        elif isinstance(cache, DirFileSystem) and cache.transaction_type is Transaction:
+            cache.transaction_type = _nesting.WrappersTransaction
 
 
 def check_none_has_transaction(filesystem: object) -> None:

@@ -18,11 +18,10 @@ import warnings
 import weakref
 from typing import Any, cast
 
-import fsspec.transaction
 from fsspec import AbstractFileSystem
 from fsspec.config import apply_config
 
-from . import _callers, _late_work, _native, _open_blocks, _parquet, _wrappers, errors
+from . import _callers, _late_work, _native, _nesting, _open_blocks, _parquet, _wrappers, errors
 from ._backend import Backend
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
@@ -46,7 +45,7 @@ class _SureExit:
     """
 
     def __get__(self, transaction: _RealTransaction | None, _: object = None) -> Any:
-        theirs = fsspec.transaction.Transaction.__exit__
+        theirs = _nesting.Unnested.__exit__
         if transaction is None:
             return theirs
         held = functools.partial(theirs, transaction)
@@ -55,7 +54,7 @@ class _SureExit:
         return held
 
 
-class _RealTransaction(fsspec.transaction.Transaction):
+class _RealTransaction(_nesting.Unnested):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
     awaits_block = is_open = failed = _must_leave = False
@@ -64,13 +63,13 @@ class _RealTransaction(fsspec.transaction.Transaction):
     def __enter__(self) -> _RealTransaction:
         if not self.awaits_block:
             self.start()
-        self.awaits_block = False
+        self.awaits_block, self._is_in_block = False, True
         return self
 
     def start(self) -> None:
         if self.is_open:
             self.check_attended()
-            raise errors._of("invalid", "transactions do not nest")
+            raise _nesting.refusal()
         self._beginners = _callers.Beginners()
         self._older_threads = _late_work.threads()
         self.identity: str = self.fs._identity
@@ -81,6 +80,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
         super().start()
 
     def complete(self, commit: bool = True) -> None:
+        self.check_may_end()
         if not self.is_open:
             if self.failed and not commit:
                 # The wrapper of one that was abandoned is cleaning up at last.
@@ -101,6 +101,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
     def check_attended(self) -> None:
         """Ctrl-C can skip `end_transaction`, or a wrapper's `__exit__`. Then nothing would commit later writes."""
         if self.is_open and self._beginners.have_failed():
+            self._is_in_block = False
             self.complete(commit=False)
             message = "an exception left an fsspec transaction open, which is now aborted; this call changed nothing"
             raise errors._of("invalid", message)
@@ -124,7 +125,7 @@ class _RealTransaction(fsspec.transaction.Transaction):
         if self.fs:
             self.fs._failure = _Failure()
             _outlived.set((weakref.ref(self.fs._failure), *(each for each in _outlived.get() if each())))
-        self.failed, self.is_open = True, False
+        self.failed, self.is_open, self._is_in_block = True, False, False
         self._beginners.forget()
         _open_blocks.remove(self)
         _begun_here.set(tuple(each for each in _begun_here.get() if each is not self))
@@ -265,6 +266,8 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
         """fsspec's own only sets a flag."""
         transaction = self.transaction
         was_open = transaction.is_open
+        transaction.check_attended()
+        transaction.check_may_start_another()
         try:
             transaction.start()
         except BaseException:

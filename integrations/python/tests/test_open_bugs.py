@@ -195,30 +195,16 @@ def test_a_closed_files_name_outlasts_a_later_write_in_a_transaction(spec, cache
     assert os.path.exists(name)
 
 
-@open_bug("refused-nested-transactions-end-commits-the-outer")
-def test_the_end_of_a_refused_nested_transaction_commits_nothing_of_the_block(client, spec, home):
-    def save_index():
-        try:
-            spec.start_transaction()
-            spec.pipe(f"{home}/index", b"2")
-        finally:
-            spec.end_transaction()
-
-    with pytest.raises(errors.Invalid), spec.transaction:
-        spec.pipe(f"{home}/half", b"1")
-        save_index()
-    assert client.listdir(home) == []
-
-
 @open_bug("nested-block-ends-a-wrappers-transaction")
-@pytest.mark.parametrize("kind", ["filecache", "dir"])
-def test_a_wrappers_failed_block_removes_nothing_after_a_nested_one(client, spec, home, kind):
+def test_the_failed_block_of_a_cache_that_has_yet_to_call_pactfs_removes_nothing_after_a_nested_one(
+    client, spec, home, tmp_path
+):
     client.put(f"{home}/f", b"old")
-    wrapper = fsspec.filesystem(kind, fs=spec, skip_instance_cache=True, **({"path": "/"} if kind == "dir" else {}))
-    with contextlib.suppress(ZeroDivisionError, AttributeError, errors.Invalid), wrapper.transaction:
-        with wrapper.transaction:
-            wrapper.exists(f"{home}/f")
-        wrapper.rm(f"{home}/f")
+    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
+    with contextlib.suppress(ZeroDivisionError, AttributeError, errors.Invalid), cache.transaction:
+        with cache.transaction:
+            cache.exists("f")
+        cache.rm("f")
         1 / 0
     assert client.listdir(home) == ["f"]
 
