@@ -1020,6 +1020,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
 | [txn-list-hides-running-put](txn-list-hides-running-put.md) | `txn list` did not show a `put` that was under way |
 | [unanswered-cancellation-ends-next-job](unanswered-cancellation-ends-next-job.md) | A `job cancel` that gave up on the schedulers could end a second job |
+| [unbuffered-appender-finds-the-end-at-zero](unbuffered-appender-finds-the-end-at-zero.md) | In a transaction, an unbuffered Python appender finds its file's end at 0 |
 | [unclosed-file-is-lost-unheard-at-os-exit](unclosed-file-is-lost-unheard-at-os-exit.md) | A file that is never closed is lost unheard at `os._exit` (open) |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |
 | [unended-transaction-swallows-later-writes](unended-transaction-swallows-later-writes.md) | An fsspec transaction that is never ended swallows later writes (open) |

@@ -312,6 +312,12 @@ class Blind(Raw):
             self.find_end()
         return self._position
 
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        # A buffer seeks at every flush.
+        if not self.is_buffered:
+            self.find_end()
+        return super().seek(offset, whence)
+
     def size(self) -> int:
         return self._size
 
@@ -588,6 +594,10 @@ class _Writer(_Layer):
     def flush(self) -> None:
         self.raw.check_close_has_not_failed()
         self._inner.flush()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        self.raw.find_end()
+        return self._inner.seek(offset, whence)
 
     def tell(self) -> int:
         self.raw.find_end()

@@ -1,5 +1,7 @@
 """An appender that takes back its own bytes must not take anybody else's."""
 
+import os
+
 import pytest
 
 from pactfs import errors
@@ -29,3 +31,16 @@ def test_a_truncation_cuts_off_no_other_append(client, home, rival, old, bufferi
     else:
         append_and_take_back()
     assert client.read(path) == (old or b"") + (b"theirs" if rival else b"mine ")
+
+
+@pytest.mark.parametrize("buffering", [0, -1])
+@pytest.mark.parametrize("whence", [os.SEEK_END, os.SEEK_CUR])
+@pytest.mark.parametrize("first", [b"", b"mine "])
+def test_a_seek_finds_the_end_in_a_transaction(client, home, buffering, whence, first):
+    client.put(path := f"{home}/log", b"old ")
+    with client.transaction() as txn, txn.open(path, "ab", buffering=buffering) as file:
+        file.write(first)
+        end = file.seek(0, whence)
+        file.write(b"a mistake ")
+        file.truncate(end)
+    assert client.read(path) == b"old " + first
