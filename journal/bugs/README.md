@@ -319,6 +319,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [fsspec-cache-uploads-dropped-file](fsspec-cache-uploads-dropped-file.md) | fsspec's caches uploaded a text file that had been dropped half way |
 | [fsspec-cache-uploads-half-a-file](fsspec-cache-uploads-half-a-file.md) | fsspec's caches uploaded half a file after a failure |
 | [fsspec-cat-of-a-tree-always-fails](fsspec-cat-of-a-tree-always-fails.md) | fsspec's `cat` of a tree always failed |
+| [fsspec-checksum-is-equal-for-other-bytes](fsspec-checksum-is-equal-for-other-bytes.md) | fsspec's `checksum` is the same for other bytes, and dask takes a new table for the old one |
 | [fsspec-closed-compressor-saves-nothing](fsspec-closed-compressor-saves-nothing.md) | Closing a compressed file from `fsspec.open(...).open()` saved nothing |
 | [fsspec-commit-publishes-half-a-file](fsspec-commit-publishes-half-a-file.md) | The end of `with spec.transaction` published files without their ends |
 | [fsspec-copies-replace-each-other](fsspec-copies-replace-each-other.md) | fsspec's `put`, `get`, `copy`, `mv` and `rm` lost files that were not named |

@@ -19,7 +19,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.transaction import Transaction
-from fsspec.utils import isfilelike, stringify_path
+from fsspec.utils import isfilelike, stringify_path, tokenize
 
 from . import _io, _layers, _parquet, _wrappers, errors
 from ._copying import Local, check_may_name_file, check_removable, named, places, stopping_at
@@ -212,6 +212,12 @@ class Backend(AbstractFileSystem):
     def ukey(self, path: str) -> str:
         """Equal only for equal bytes, so `filecache` with `check_files=True` never gives old or aborted ones."""
         return _layers.key_for_cache(self._strip_protocol(path), self._version_of)
+
+    def checksum(self, path: str) -> int:
+        """fsspec's own goes by size and time, and all files of one commit have one time."""
+        info = self.info(path)
+        version = self._version_of(self._strip_protocol(path)) if info["type"] == "file" else None
+        return int(tokenize(info, version), 16)
 
     def _version_of(self, path: str) -> str:
         return self._files._version(path)

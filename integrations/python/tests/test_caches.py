@@ -321,3 +321,16 @@ def test_a_file_takes_no_write_after_its_commit(spec, path, kind):
     file.commit()
     with pytest.raises(ValueError):
         file.write(b"more")
+
+
+def test_a_checksum_is_equal_only_for_equal_bytes(client, spec, home):
+    with client.transaction() as txn:
+        txn.put(f"{home}/b", b"B")
+        txn.put(f"{home}/a", b"0")
+        first = txn.filesystem().checksum(f"{home}/a")
+        txn.put(f"{home}/a", b"A")
+        assert txn.filesystem().checksum(f"{home}/a") != first
+    before = spec.checksum(f"{home}/a")
+    assert spec.checksum(f"pactfs://{home}/a") == before and spec.checksum(home) == spec.checksum(home)
+    spec.mv(f"{home}/b", f"{home}/a")
+    assert spec.checksum(f"{home}/a") != before
