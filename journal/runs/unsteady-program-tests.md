@@ -13,7 +13,7 @@ We read every test in `crates/app/cli/tests/program`, and ran many of them on to
 | `data_works_beside_a_mount…` | `down` waits only 2 s for the unmount. | reasoned | If `down` took that long, the test waits on. |
 | `corrupt`, in `coding.rs` | It could read a segment that was being deleted. | reasoned | It passes over that. |
 
-These are left as they were. Each needs a machine far slower than any that runs the suite.
+These are left as they were.
 
 | test | cause | seen |
 |---|---|---|
