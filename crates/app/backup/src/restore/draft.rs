@@ -21,21 +21,21 @@ pub struct Note {
     pub stage: u64,
     /// How many operations of the next stage have committed.
     pub done: usize,
-    /// The point, if it was taken for being the newest.
-    pub newest: Option<PointId>,
+    /// Releases before 0.7.0 left it out if it had been named.
+    pub point: Option<PointId>,
 }
 
 impl Note {
     pub fn parse(note: &[u8]) -> Option<Self> {
         let mut words = str::from_utf8(note).ok()?.split(' ');
         let (plan, stage) = (words.next()?.to_owned(), words.next()?.parse().ok()?);
-        let newest = words.next()?.parse().ok();
-        Some(Self { plan, stage, newest, done: words.next().map_or(Ok(0), str::parse).ok()? })
+        let point = words.next()?.parse().ok();
+        Some(Self { plan, stage, point, done: words.next().map_or(Ok(0), str::parse).ok()? })
     }
 
     fn to_bytes(&self) -> Bytes {
-        let Self { plan, stage, done, newest } = self;
-        format!("{plan} {stage} {} {done}", newest.map_or("-".to_owned(), |it| it.to_string())).into()
+        let Self { plan, stage, done, point } = self;
+        format!("{plan} {stage} {} {done}", point.map_or("-".to_owned(), |it| it.to_string())).into()
     }
 }
 

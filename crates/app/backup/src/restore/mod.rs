@@ -85,7 +85,7 @@ async fn restore_noting(
         blake3::hash(plan.as_bytes()).to_string()
     };
     let note = Note::parse(&client.read_note(&draft_folder(to)?).await.or_else(unless_absent)?);
-    let mut begun = note.and_then(|it| it.newest.filter(|&point| named.is_none() && it.plan == plan(point)));
+    let mut begun = note.and_then(|it| it.point.filter(|&point| named.is_none() && it.plan == plan(point)));
     if let Some(point) = begun {
         begun = target.catalog().await?.points.contains(&point).then_some(point);
     }
@@ -121,7 +121,7 @@ async fn restore_noting(
     if from == to {
         traces.has_made_parents = make_parents(client, target, point, to).await?;
     }
-    let note = Note { plan: plan(point.id), stage: 0, done: 0, newest: named.is_none().then_some(point.id) };
+    let note = Note { plan: plan(point.id), stage: 0, done: 0, point: Some(point.id) };
     let lacks_parent = !client.exists(&to.parent().unwrap_or_else(FsPath::root)).await?;
     let mut draft = Draft::claim(client, to, note).await?;
     traces.has_made_parents |= lacks_parent;

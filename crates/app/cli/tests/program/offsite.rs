@@ -137,6 +137,24 @@ fn an_unfinished_restore_keeps_its_point_and_its_draft_blocks_no_later_one() {
 }
 
 #[test]
+fn an_unfinished_restore_keeps_a_point_that_was_named_until_another_is() {
+    let cluster = Cluster::new();
+    let [good, bad] = ["good", "bad"].map(|words| {
+        cluster.put("/d/f", words.as_bytes());
+        cluster.json("backup create vault")["point"].as_str().unwrap().to_owned()
+    });
+    cluster.sh("pactfs mkdir /back; pactfs quota set --folder /back --bytes 1");
+    for to in ["resumed", "renamed"] {
+        cluster.try_sh(&format!("pactfs backup restore vault --point {good} /d /back/{to}")).failed(1, "draft stays");
+    }
+    cluster.sh(&format!(
+        "pactfs quota set --folder /back --bytes none
+        pactfs backup restore vault /d /back/resumed; pactfs backup restore vault --point {bad} /d /back/renamed"
+    ));
+    assert_eq!(cluster.sh("pactfs cat /back/resumed/f; pactfs cat /back/renamed/f"), "goodbad");
+}
+
+#[test]
 fn a_file_comes_back_below_folders_that_are_as_private_as_they_were() {
     let cluster = Cluster::new();
     cluster.sh("echo x | pactfs put - /home/ada/secret; pactfs chown ada:lab /home/ada; pactfs chmod 700 /home/ada");
