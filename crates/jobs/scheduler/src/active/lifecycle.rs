@@ -58,7 +58,8 @@ impl Active {
                 }
                 let restored = || restore::restored_term(&active.ledger.client);
                 if has_past && job.id.0 < persist(&active.host, restored).await? {
-                    let why = "the filesystem was restored from a backup, since which it may have run; run it again";
+                    let why =
+                        "the filesystem was restored from a backup, since which it may have run; run it with --again";
                     return active.retire(&job, JobState::Failed, Some(why.to_owned())).await;
                 }
                 let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };

@@ -324,6 +324,28 @@ async fn a_restore_starts_no_script_or_job_again_and_uses_no_id_again() {
     assert_eq!(files.mkdir(&"/late".parse().unwrap()).await.unwrap_err().kind, ErrorKind::Denied);
 }
 
+#[test]
+fn a_job_that_keeps_going_and_was_restored_from_a_backup_names_a_way_to_run_it() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    let stages =
+        "keep_going = true\nmap.command = 'touch $LOCAL/began; until [ -e $LOCAL/go ]; do sleep 0.05; done; cat'";
+    let spec = rig.spec("job", "/in", stages);
+    rig.sh(&format!("pactfs job submit {spec}"));
+    eventually("its task has begun", || rig.scratch().join("local/began").exists());
+    rig.sh("pactfs admin backup monday");
+    let worker = &rig.nodes(Role::Worker)[0];
+    rig.kill(worker).unwrap();
+    crate::restores::lose_namenodes(&rig, "old");
+    rig.sh("pactfs --timeout 5m admin restore monday; pactfs admin restore --finish; touch local/go");
+    eventually("the job has failed", || {
+        String::from_utf8_lossy(&rig.try_sh("pactfs job status job").stdout).contains("run it with --again")
+    });
+    rig.start(worker).unwrap();
+    rig.sh(&format!("pactfs job run {spec} --again"));
+    assert_eq!(rig.output("job"), "x\n");
+}
+
 fn held_array(tasks: u32) -> ScriptSpec {
     let array = Some(ArraySpec { indexes: (0..tasks).collect(), running_max: None });
     ScriptSpec { hold: true, array, ..ScriptSpec::default() }
