@@ -282,6 +282,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [file-published-beneath-open-writer](file-published-beneath-open-writer.md) | A file was published without the end that its Parquet, ORC or compressing writer still owed |
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
+| [finalize-leaves-disks-unmarked](finalize-leaves-disks-unmarked.md) | Finalizing did not mark the folders of a datanode with several disks |
 | [finalize-passes-a-silent-old-worker](finalize-passes-a-silent-old-worker.md) | `upgrade finalize` passes over an old worker that is silent for a moment (open) |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflicted |
@@ -745,6 +746,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
 | [restore-to-a-new-path-exits-1-after-changes](restore-to-a-new-path-exits-1-after-changes.md) | A restore to another name exited 1 after it had made folders |
 | [restore-with-final-slash-opens-private-home](restore-with-final-slash-opens-private-home.md) | A final slash made a restore open a private home |
+| [restored-job-can-be-neither-run-nor-resumed](restored-job-can-be-neither-run-nor-resumed.md) | After a restore of the metadata, the advice for a job that keeps going went in a circle |
 | [restored-live-backup-gives-wrong-answers](restored-live-backup-gives-wrong-answers.md) | A namenode that was restored from a backup of its running self gave wrong answers |
 | [restored-namenodes-swap-in-anothers-bytes](restored-namenodes-swap-in-anothers-bytes.md) | After the namenodes were restored, a file turned into another user's bytes |
 | [restored-namenodes-take-empty-filesystem](restored-namenodes-take-empty-filesystem.md) | Namenodes that were given their real folders back overwrote them with an empty filesystem |
@@ -768,6 +770,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
+| [resumed-restore-takes-the-newest-point](resumed-restore-takes-the-newest-point.md) | A restore of a named point that was run again without it restored the newest |
 | [retire-loses-a-commit-in-silence](retire-loses-a-commit-in-silence.md) | `node retire` could lose a confirmed commit if one namenode was on an older disk |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
 | [retired-namenodes-audit-lines-vanish-with-no-gap](retired-namenodes-audit-lines-vanish-with-no-gap.md) | A retired namenode's lines left the audit log with no gap |

@@ -21,10 +21,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{Either, join_all, select};
 use pactfs_datanode::Datanode;
-use pactfs_host::{Bulkhead, Disk, Host, Listener, LocalDisk, Network, Task};
+use pactfs_host::{Bulkhead, Disk, Host, Listener, Network, Task};
 use pactfs_net::{SharedPort, formats};
 use pactfs_types::ticket::Key;
-use pactfs_types::{Backoff, NodeName};
+use pactfs_types::{Backoff, Format, NodeName};
 use pactfs_upgrade::DataFolder;
 use parking_lot::Mutex;
 
@@ -36,6 +36,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const REOPENING: Backoff = Backoff { first: Duration::from_secs(1), max: Duration::from_secs(5) };
 /// At the start, a disk that hangs holds up the others for this long.
 const FIRST_LOOK_TIME_MAX: Duration = Duration::from_secs(10);
+/// A disk that cannot be marked with a new format holds up the others for this long.
+const MARKING_TIME_MAX: Duration = Duration::from_secs(10);
 /// An added disk is named as its process, with a dot and so many of these.
 const NAME_LETTERS: (usize, &[u8]) = (4, b"0123456789abcdefghjkmnpqrstvwxyz");
 
@@ -76,7 +78,8 @@ pub struct Disks {
 impl Disks {
     pub fn start(host: Host, network: Arc<dyn Network>, listener: Box<dyn Listener>, config: Config) -> Result<Self> {
         let port = SharedPort::new(&host, listener);
-        let supervisor = Arc::new(Supervisor { host: host.clone(), network, port, config, served: Mutex::default() });
+        let (served, coming) = (Mutex::default(), Mutex::new(Format::FIRST));
+        let supervisor = Arc::new(Supervisor { host: host.clone(), network, port, config, served, coming });
         supervisor.new_name()?;
         Ok(Self { _supervising: host.spawn(supervisor.clone().run()), supervisor })
     }
@@ -89,18 +92,34 @@ impl Disks {
         };
         self.supervisor.served.lock().iter().map(status).collect()
     }
+
+    /// Waits until the disks that are being served are marked with a format that is about to come into force.
+    pub async fn mark(&self, format: Format) {
+        let Supervisor { host, served, coming, .. } = &*self.supervisor;
+        *coming.lock() = format;
+        let lags = |it: &Served| it.datanode.strong_count() > 0 && it.marked < Some(format);
+        let marked = async {
+            while served.lock().values().any(lags) {
+                host.sleep(LOOK_EVERY / 20).await;
+            }
+        };
+        if host.timeout(MARKING_TIME_MAX, marked).await.is_err() {
+            tracing::warn!(%format, "not every disk could be marked with the cluster's format; trying on");
+        }
+    }
 }
 
 #[derive(Default)]
 struct Served {
     name: Option<NodeName>,
     datanode: Weak<Datanode>,
+    marked: Option<Format>,
 }
 
 struct OpenDisk {
     name: NodeName,
     datanode: Arc<Datanode>,
-    disk: Arc<LocalDisk>,
+    folder: Arc<DataFolder>,
     bulkhead: Bulkhead,
 }
 
@@ -110,6 +129,7 @@ struct Supervisor {
     port: SharedPort,
     config: Config,
     served: Mutex<BTreeMap<PathBuf, Served>>,
+    coming: Mutex<Format>,
 }
 
 impl Supervisor {
@@ -185,21 +205,42 @@ impl Supervisor {
         };
         let (this, folder) = (self.clone(), path.to_owned());
         let opening = pin!(self.host.blocking(move || this.open(&folder, first, is_expected_new)));
-        let OpenDisk { name, datanode, disk, bulkhead } =
+        let OpenDisk { name, datanode, folder, bulkhead } =
             match select(opening, pin!(self.until_replaced(path, first))).await {
                 Either::Left((opened, _)) => opened?,
                 Either::Right(_) => bail!("another disk has taken the place of one that was being opened"),
             };
         tracing::info!(disk = %name, folder = %path.display(), "serving a disk");
         said.clear();
-        self.served.lock().insert(path.to_owned(), Served { name: Some(name), datanode: Arc::downgrade(&datanode) });
+        let served = Served { name: Some(name), datanode: Arc::downgrade(&datanode), marked: None };
+        self.served.lock().insert(path.to_owned(), served);
+        let _marking = self.host.spawn(self.clone().keep_marked(path.to_owned(), folder.clone()));
         loop {
             self.host.sleep(LOOK_EVERY).await;
             if let Some(why) = bulkhead.why_halted() {
                 bail!("{name} has stopped: {why}");
             }
-            let disk = disk.clone();
+            let disk = folder.disk();
             ensure!(self.host.blocking(move || disk.is_in_place()).await, "{name} has been unmounted or moved");
+        }
+    }
+
+    /// It has a task of its own, since a write to a disk that has failed may never end.
+    async fn keep_marked(self: Arc<Self>, path: PathBuf, folder: Arc<DataFolder>) {
+        let (mut marked, mut has_warned) = (None, false);
+        loop {
+            let (format, folder) = (formats::in_force().max(*self.coming.lock()), folder.clone());
+            if marked < Some(format) {
+                match self.host.blocking(move || folder.mark(format)).await {
+                    Ok(()) => marked = Some(format),
+                    Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                    Err(error) => {
+                        tracing::warn!(folder = %path.display(), %error, "cannot mark the data folder with the cluster's format");
+                    }
+                }
+                self.served.lock().entry(path.clone()).and_modify(|it| it.marked = marked);
+            }
+            self.host.sleep(LOOK_EVERY).await;
         }
     }
 
@@ -254,9 +295,8 @@ impl Supervisor {
         let (addr, process) = (format!("{}/{name}", template.addr), Some(template.name));
         let config = pactfs_datanode::Config { name, addr, receipt_key, process, ..template.clone() };
         let bulkhead = Bulkhead::within(self.host.clone());
-        let datanode =
-            Arc::new(Datanode::start(bulkhead.host(), self.network.clone(), listener, disk.clone(), config)?);
-        Ok(OpenDisk { name, datanode, disk, bulkhead })
+        let datanode = Arc::new(Datanode::start(bulkhead.host(), self.network.clone(), listener, disk, config)?);
+        Ok(OpenDisk { name, datanode, folder: Arc::new(folder), bulkhead })
     }
 
     /// It is drawn at random, since the disks that have the others may be away.

@@ -4,6 +4,7 @@
 //! asks about it, and now and then for as long as an upgrade is pending. So between upgrades this sends nothing.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,22 +15,21 @@ use pactfs_net::{KnownNamenodes, TlsNetwork, formats};
 use pactfs_types::{Backoff, Format, Role};
 use tokio::time::sleep;
 
-use crate::DataFolder;
-
 const STORE_PAUSE: Duration = Duration::from_millis(200);
 const ASKING: Backoff = Backoff { first: Duration::from_secs(2), max: Duration::from_secs(60) };
 /// Schedulers are few, and store records as soon as a new cluster has been made.
 const SCHEDULERS_ASKING: Backoff = Backoff { first: Duration::from_millis(50), max: Duration::from_secs(5) };
 
-/// Keeps a node's process, and its data folder if it has one, in step with the cluster's format.
-pub struct Follower {
+/// Keeps a node's process, and its data folders if it has any, in step with the cluster's format.
+pub struct Follower<Mark> {
     pub role: Role,
     pub network: Arc<TlsNetwork>,
     pub namenodes: KnownNamenodes,
-    pub folder: Option<DataFolder>,
+    /// Marks the folders with a format.
+    pub mark: Mark,
 }
 
-impl Follower {
+impl<Mark: AsyncFn(Format) -> io::Result<()>> Follower<Mark> {
     /// Runs until the node must stop, and returns why. `stored` gives the format that a namenode's own store has.
     pub async fn run(&self, stored: impl Fn() -> Option<Format>) -> Error {
         let (mut pause, mut has_heard) = (Duration::ZERO, false);
@@ -76,7 +76,7 @@ impl Follower {
             return Ok(());
         }
         // On this task, since two writers of the mark would share its draft.
-        if let Some(Err(error)) = self.folder.as_ref().map(|folder| folder.mark(format)) {
+        if let Err(error) = (self.mark)(format).await {
             tracing::warn!(%error, %format, "cannot mark the data folder with the cluster's format; trying on");
             sleep(ASKING.first).await;
             return Ok(());

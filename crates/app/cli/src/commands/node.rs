@@ -272,7 +272,7 @@ impl ServeCommand {
         let among_peers = namenode.as_ref().map(|it| it.namenodes()).or(arbiter.as_ref().map(|it| it.namenodes()));
         let namenodes = among_peers.cloned().unwrap_or_else(|| KnownNamenodes::new(&node.config.roster));
         let _remembering = match &self {
-            Self::Datanode(flags) => Some(runtime.block_on(node.remember_revocations(flags, disks))),
+            Self::Datanode(flags) => Some(runtime.block_on(node.remember_revocations(flags, disks.clone()))),
             _ => None,
         };
         let _following = node.revocations.follow(&Host::current(), &node.network, &namenodes);
@@ -288,7 +288,13 @@ impl ServeCommand {
         // `cluster up` waits for this line. Otherwise a node needs no stdout.
         _ = output::print(&format!("{} has started", node.config.name));
 
-        let follower = Follower { role, network: node.tls.clone(), namenodes, folder };
+        let mark = async |format| {
+            if let Some(disks) = &disks {
+                disks.mark(format).await;
+            }
+            folder.as_ref().map_or(Ok(()), |folder| folder.mark(format))
+        };
+        let follower = Follower { role, network: node.tls.clone(), namenodes, mark };
         let drained = async {
             told_to_drain.recv().await;
             tracing::info!("draining, as asked");

@@ -179,3 +179,20 @@ fn a_disk_that_is_unmounted_as_it_is_opened_leaves_its_mount_point_alone() {
     await_log(&cluster, "no disk is mounted on it");
     assert_eq!(cluster.sh("ls disks/slot"), "");
 }
+
+#[test]
+fn finalizing_marks_every_folder_of_a_machine() {
+    let cluster = Cluster::stopped(ClusterShape { datanodes: 3, ..small() });
+    cluster.sh("PACTFS_NEWEST_FORMAT=6 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster
+        pactfs cluster up --dir cluster");
+    await_disks(&cluster, 3, 0);
+    cluster.sh("mkdir disks; for name in dn1 dn2 dn3; do pactfs cluster kill --dir cluster $name; mv cluster/$name disks; done");
+    await_disks(&cluster, 0, 3);
+    cluster.sh("pactfs node gather --dir cluster dn1 dn2 dn3");
+    let _machine = Machine::start(&cluster);
+    await_disks(&cluster, 3, 0);
+    let marks = || cluster.sh("cat disks/*/format | cut -d ' ' -f 1 | uniq");
+    assert_eq!(marks(), "6\n");
+    let finalized = cluster.json("admin upgrade finalize");
+    assert_eq!(marks(), format!("{}\n", finalized["format"]));
+}
