@@ -110,6 +110,8 @@ pub struct Store {
     pub address: TargetAddress,
     /// Why a request is waiting, if one is.
     pub trouble: watch::Sender<Option<String>>,
+    /// Where a folder's address led when this was opened. A link on the way may since lead to another.
+    folder: Option<PathBuf>,
     objects: Box<dyn ObjectStore>,
     top: Path,
     label: OnceLock<Bytes>,
@@ -131,23 +133,25 @@ pub struct Children {
 
 impl Store {
     pub async fn open(address: TargetAddress, patience: Patience) -> Result<Arc<Self>> {
-        Self::open_with(address, patience, None).await
+        Self::open_with(&address, address.clone(), patience, None).await
     }
 
     /// The same target, for a reader that would rather give an object up than wait for it without end.
     pub async fn judging_after(&self, patience: Patience) -> Result<Arc<Self>> {
-        let mut store = Self::open_with(self.address.clone(), self.patience, Some(patience)).await?;
+        let place = self.folder.clone().map_or_else(|| self.address.clone(), TargetAddress::Folder);
+        let mut store = Self::open_with(&place, self.address.clone(), self.patience, Some(patience)).await?;
         Arc::get_mut(&mut store).expect("it is new").trouble = self.trouble.clone();
         self.label.get().into_iter().for_each(|label| store.expect_label(label.clone()));
         Ok(store)
     }
 
     async fn open_with(
+        place: &TargetAddress,
         address: TargetAddress,
         patience: Patience,
         judges_after: Option<Patience>,
     ) -> Result<Arc<Self>> {
-        let (objects, top): (Box<dyn ObjectStore>, _) = match &address {
+        let (objects, top, folder): (Box<dyn ObjectStore>, _, _) = match place {
             TargetAddress::Folder(folder) => {
                 let folder = folder.clone();
                 let resolving = tokio::task::spawn_blocking(move || {
@@ -156,7 +160,7 @@ impl Store {
                 });
                 let resolved = tokio::time::timeout(patience.silent, resolving).await;
                 let top = resolved.map_err(|_| silent(&address, patience))???;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(top)?)
+                (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(&top)?, Some(top))
             }
             TargetAddress::S3 { bucket, prefix, variables } => {
                 let is_plain =
@@ -170,13 +174,14 @@ impl Store {
                         s3 = s3.with_config(key, value);
                     }
                 }
-                (Box::new(s3.with_bucket_name(bucket).build()?), Path::parse(prefix)?)
+                (Box::new(s3.with_bucket_name(bucket).build()?), Path::parse(prefix)?, None)
             }
         };
         let (trouble, requests) = (watch::Sender::new(None), Semaphore::new(REQUESTS_MAX));
         Ok(Arc::new(Self {
             address,
             trouble,
+            folder,
             objects,
             top,
             label: OnceLock::new(),
@@ -282,7 +287,7 @@ impl Store {
 
     /// Makes a folder durably, for every account that may write to the target's own folder or to the one above this.
     pub async fn make_shared_folder(&self, prefix: &str) -> Result<()> {
-        let TargetAddress::Folder(top) = &self.address else { return Ok(()) };
+        let Some(top) = &self.folder else { return Ok(()) };
         let make = |top: PathBuf, folder: PathBuf| {
             std::fs::create_dir_all(&folder)?;
             let above = [top.metadata()?, folder.join("..").metadata()?];
@@ -315,7 +320,7 @@ impl Store {
     }
 
     async fn sync_way_to(&self, name: &str) -> Result<(), Error> {
-        if let TargetAddress::Folder(top) = &self.address {
+        if let Some(top) = &self.folder {
             for folder in top.join(name).ancestors().take_while(|it| it.starts_with(top)) {
                 tokio::fs::File::open(folder).await.map_err(passing)?.sync_all().await.map_err(passing)?;
             }
@@ -343,7 +348,7 @@ impl Store {
     }
 
     pub async fn list(&self, prefix: &str) -> Result<Children> {
-        if let TargetAddress::Folder(top) = &self.address {
+        if let Some(top) = &self.folder {
             let list = || async {
                 let folder = top.join(prefix);
                 tokio::task::spawn_blocking(move || list_folder(folder)).await.map_err(passing)?.map_err(passing)
@@ -368,7 +373,7 @@ impl Store {
 
     /// Removes what killed writers have left in a folder, which no listing shows, and then the folder if it is empty.
     pub async fn sweep(&self, prefix: &str) -> Result<()> {
-        let TargetAddress::Folder(top) = &self.address else { return Ok(()) };
+        let Some(top) = &self.folder else { return Ok(()) };
         let sweep = |folder: PathBuf| {
             for file in std::fs::read_dir(&folder).into_iter().flatten().flatten() {
                 if file.file_name().to_string_lossy().contains(UNFINISHED) {
@@ -524,6 +529,23 @@ mod tests {
             Some(status) => write!(stream, "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"),
             None => write!(stream, "{HEAD}{:99}", ""),
         };
+    }
+
+    #[tokio::test]
+    async fn a_store_stays_with_its_folder_when_a_link_to_it_is_pointed_elsewhere() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [old, new, link] = ["old", "new", "link"].map(|name| scratch.path().join(name));
+        [&old, &new].iter().for_each(|folder| std::fs::create_dir(folder).unwrap());
+        std::os::unix::fs::symlink(&old, &link).unwrap();
+        let store = Store::open(TargetAddress::Folder(link.clone()), Duration::from_secs(60).into()).await.unwrap();
+        store.put_if_absent("catalog/1", "x".into()).await.unwrap();
+        std::fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(&new, &link).unwrap();
+        for store in [store.judging_after(store.patience).await.unwrap(), store] {
+            assert_eq!(store.list("catalog").await.unwrap().objects, ["1"]);
+            store.make_shared_folder("packs").await.unwrap();
+        }
+        assert_eq!(std::fs::read_dir(new).unwrap().count(), 0);
     }
 
     #[tokio::test]
