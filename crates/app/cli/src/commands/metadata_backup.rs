@@ -84,7 +84,8 @@ impl MetadataBackupArgs {
         let path = std::path::absolute(self.file.as_ref().expect("it is required"))?;
         let series = self.name.as_deref().or(path.file_name().and_then(|name| name.to_str()));
         let series = series.context("give the backup a --name")?;
-        let dated = format!("{series}-{}", humantime::format_rfc3339_millis(SystemTime::now()));
+        // So fine that runs which are started together do not share a name.
+        let dated = format!("{series}-{}", humantime::format_rfc3339_nanos(SystemTime::now()));
         let (file, name) = if self.keep.is_some() { (path.join(&dated), &*dated) } else { (path.clone(), series) };
         ensure!(!file.exists(), "{} exists already, and a backup never replaces a file", file.display());
         let mut tries = 1;
@@ -144,9 +145,16 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
     }
     partial.as_file().sync_all()?;
     ask(client, BackupRequest::Keep { id, manifest: manifest.clone() }).await?;
-    writer.finish()?;
-    partial.as_file().sync_all()?;
-    partial.persist_noclobber(file)?;
+    let (finished, partial_path) = (writer.finish(), partial.path().to_owned());
+    let synced = finished.and_then(|()| partial.as_file().sync_all());
+    if let Err(error) = synced.and_then(|()| partial.persist_noclobber(file).map_err(|refusal| refusal.error)) {
+        // By this `prune` knows that the backup was never finished. Another run may have removed the first.
+        if !file.exists() {
+            _ = File::create(partial_path);
+        }
+        let left = format!("{error}; the cluster lists it as {name}@{}, until you delete that", manifest.position);
+        bail!(Error::unknown(left));
+    }
     File::open(folder)?.sync_all()?;
     Ok(manifest)
 }
@@ -186,7 +194,9 @@ async fn prune(
     let is_ours = |file: &str| open(&folder.join(file)).is_ok_and(|(_, it)| it.filesystem == newest.filesystem);
     let goes = |file: &str| match meant_name(file) {
         Some(name) => is_older(name),
-        None if listed.iter().any(|(name, _)| *name == file) => doomed.iter().any(|(name, _)| *name == file),
+        None if listed.iter().any(|(name, _)| *name == file) => {
+            listed.iter().all(|(name, it)| *name != file || doomed.contains(&(name, &it.name)))
+        }
         None => is_older(file) && whole >= keep.get() && is_ours(file),
     };
     // Files first, so that none is left whose blocks are not kept.

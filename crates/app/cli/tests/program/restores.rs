@@ -130,6 +130,42 @@ fn a_series_keeps_its_newest_and_clears_what_killed_commands_have_left() {
 }
 
 #[test]
+fn a_series_keeps_the_file_of_a_backup_that_stays_though_another_of_its_name_goes() {
+    let cluster = Cluster::new();
+    let twin = "daily-2020-01-01T00:00:00.000Z";
+    cluster.sh(&format!("mkdir daily; pactfs admin backup --name {twin} x; pactfs admin backup daily/{twin}"));
+    let newest = cluster.json("admin backup daily --keep 2")["name"].as_str().unwrap().to_owned();
+    assert_eq!(cluster.sh("ls daily"), format!("{twin}\n{newest}\n"));
+    assert_eq!(cluster.sh("pactfs admin backup list | cut -d' ' -f1"), format!("{twin}\n{newest}\n"));
+}
+
+#[test]
+fn a_backup_whose_partial_file_was_removed_takes_no_place_in_its_series() {
+    let cluster = Cluster::new();
+    let add = || {
+        let name = cluster.json("admin backup daily --keep 3")["name"].as_str().unwrap().to_owned();
+        cluster.sh(&format!("mv daily/{name} safe"));
+        name + "\n"
+    };
+    cluster.sh("mkdir daily safe");
+    let first = add();
+    let overtaken = "pactfs admin backup daily --keep 3 & run=$!
+        until compgen -G 'daily/*.partial-*' || ! kill -0 $run; do :; done; rm -f daily/*.partial-*; wait $run";
+    // A run that wins the race is taken away again.
+    let mut code = None;
+    eventually("a run has lost its file", || {
+        code = cluster.try_sh(overtaken).code;
+        if code == Some(0) {
+            cluster.sh("name=$(ls daily); rm daily/$name; pactfs admin backup delete $name");
+        }
+        code != Some(0)
+    });
+    let kept = [first, add(), add()].concat();
+    assert_eq!(cluster.sh("pactfs admin backup list | cut -d' ' -f1"), kept);
+    assert_eq!(code, Some(3));
+}
+
+#[test]
 fn of_two_backups_with_one_name_only_the_one_that_is_meant_is_deleted() {
     let cluster = Cluster::new();
     cluster.sh("mkdir monday tuesday");
