@@ -218,8 +218,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
-| [dropped-file-in-a-cycle-can-go-unreported](dropped-file-in-a-cycle-can-go-unreported.md) | A dropped file in a reference cycle can go unreported (open) |
 | [draining-datanode-lets-snapshots-fill-the-disks](draining-datanode-lets-snapshots-fill-the-disks.md) | A drained datanode that still ran lifted the bound on a user's snapshots |
+| [dropped-file-in-a-cycle-can-go-unreported](dropped-file-in-a-cycle-can-go-unreported.md) | A dropped file in a reference cycle can go unreported (open) |
 | [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
@@ -261,6 +261,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [failed-import-exits-1-after-replacing-files](failed-import-exits-1-after-replacing-files.md) | An import that had replaced files said that nothing was changed |
 | [failed-job-destroys-moved-files](failed-job-destroys-moved-files.md) | A failed job destroyed older files that its tasks had moved into its output |
 | [failed-jobs-statuses-use-up-reserve](failed-jobs-statuses-use-up-reserve.md) | The final statuses of failed jobs used up the namenodes' reserve |
+| [failed-metadata-backup-displaces-a-real-one](failed-metadata-backup-displaces-a-real-one.md) | A backup of the metadata that failed counts among the newest, and frees a real one |
 | [failed-prune-drops-the-sound-points](failed-prune-drops-the-sound-points.md) | A `prune` that failed had already dropped the sound points |
 | [failed-run-keeps-batch-commits](failed-run-keeps-batch-commits.md) | A failed `run` kept what `batch` had committed under a label |
 | [failed-set-coding-exits-1-after-changes](failed-set-coding-exits-1-after-changes.md) | `set-coding -r` exited 1 after it had changed files |
@@ -626,6 +627,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [probe-ends-slow-transfer](probe-ends-slow-transfer.md) | A probe that timed out could end the slow transfer that it waited behind |
 | [prune-cannot-make-room-in-full-target](prune-cannot-make-room-in-full-target.md) | `prune` could not make room in a full target |
 | [prune-deletes-every-point-after-read-errors](prune-deletes-every-point-after-read-errors.md) | Two seconds of read errors made `prune` delete every point |
+| [prune-through-a-repointed-link-deletes-every-point](prune-through-a-repointed-link-deletes-every-point.md) | `prune` deletes every point if the target's link is pointed elsewhere meanwhile |
 | [put-fails-on-a-very-slow-link](put-fails-on-a-very-slow-link.md) | A large block could not be stored over a link of less than about 140 KB/s |
 | [put-fails-on-slow-link](put-fails-on-slow-link.md) | `put` always failed on a link of 50 Mbit/s or less |
 | [put-replaces-under-reader](put-replaces-under-reader.md) | `pactfs put` over a file gives its readers on a mount a mixture |
@@ -830,12 +832,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began (open) |
+| [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
+| [scripts-run-commits-after-an-ignored-failed-read](scripts-run-commits-after-an-ignored-failed-read.md) | In a batch script, `pactfs run` commits though its command has ignored a read of damaged bytes |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
@@ -1017,6 +1021,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
 | [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
+| [twin-metadata-backups-delete-their-own-file](twin-metadata-backups-delete-their-own-file.md) | Two backups of the metadata that begin in one millisecond can leave no file |
 | [two-datanodes-shut-a-user-out](two-datanodes-shut-a-user-out.md) | During a rollback, two datanodes can shut a user out (open) |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
 | [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |

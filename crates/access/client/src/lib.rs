@@ -96,4 +96,6 @@ pub use join::{
 };
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
-pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};
+pub use txn::run_fence::{
+    RUN_VARIABLE, TROUBLE_VARIABLE, check_script_names_no_other_cluster, report_last_error, reported_trouble, run_fence,
+};

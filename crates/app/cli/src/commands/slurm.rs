@@ -56,6 +56,7 @@ struct Caller(&'static str);
 impl Login for Caller {
     fn scripts(&self) -> Result<ScriptClient> {
         if let Some(link) = RunLink::from_env() {
+            pactfs_client::check_script_names_no_other_cluster()?;
             return Ok(link.scripts(&Host::current()));
         }
         let cluster = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);

@@ -130,6 +130,8 @@ impl Caller {
                 self.note_failed_read();
                 let (txn, sharing) = self.open.take().ok_or_else(|| Error::invalid("no transaction has begun"))?;
                 sharing.check_finished()?;
+                // A command may take a failed read for the end of its file.
+                sharing.failed_read().map_or(Ok(()), Err)?;
                 sharing.close();
                 txn.commit().await.inspect_err(|error| self.rights.trouble.note(error)).map(|()| RunResponse::Committed)
             }

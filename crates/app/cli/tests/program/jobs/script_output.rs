@@ -357,6 +357,30 @@ fn a_script_that_ignores_a_failed_read_has_not_completed() {
         let id = submit(&rig, flags, "pactfs cat /reference | wc -c > count");
         check_ends(&rig, &id, &["JobState=FAILED", "corrupt or missing"]);
     }
+    let id = submit(&rig, "", "pactfs run -- sh -c 'pactfs cat /reference | wc -c | pactfs put - /ada/part'");
+    check_ends(&rig, &id, &["JobState=FAILED", "corrupt or missing"]);
+    assert!(!rig.exists("/ada/part"));
+}
+
+#[test]
+fn a_script_that_names_another_cluster_changes_nothing_in_its_own() {
+    let Some(rig) = rig(1) else { return };
+    let other = crate::support::Cluster::stopped(crate::support::small());
+    let file = other.client_file();
+    rig.sh(&format!(
+        "install -m 644 {} local/other.toml; install -m 644 ada.toml local; echo only | pactfs --cluster ada.toml put - /ada/data",
+        file.display()
+    ));
+    let commands = "pactfs run -- env PACTFS_CLUSTER=$LOCAL/other.toml pactfs rm /ada/data; echo $?
+        export PACTFS_CLUSTER=$LOCAL/other.toml
+        pactfs --cluster $PACTFS_CLUSTER rm /ada/data; echo $?
+        pactfs run -- pactfs rm /ada/data; echo $?
+        scancel $SLURM_JOB_ID; echo $?
+        PACTFS_CLUSTER=$LOCAL/ada.toml pactfs run -- pactfs cat /ada/data
+        unset PACTFS_CLUSTER; pactfs cat /ada/data";
+    check_ends(&rig, &submit(&rig, "-o out -e err", commands), &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "out"), "1\n1\n1\n1\nonly\nonly\n", "{}", read(&rig, "err"));
+    assert_eq!(read(&rig, "err").matches("names another cluster").count(), 3);
 }
 
 #[test]
