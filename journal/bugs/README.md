@@ -951,6 +951,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
 | [spark-table-is-empty-when-an-executors-mount-dies](spark-table-is-empty-when-an-executors-mount-dies.md) | Spark took a table for empty when an executor's mount had died |
+| [spark-test-clears-a-cache-under-its-reader](spark-test-clears-a-cache-under-its-reader.md) | A Spark test let a writer clear the cache under a slow reader |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
 | [splice-to-stdout-freezes-worker](splice-to-stdout-freezes-worker.md) | A task that spliced from a quiet socket to its stdout stopped its worker for everybody |
 | [sqlite-bulk-load-over-quota-ruins-the-database](sqlite-bulk-load-over-quota-ruins-the-database.md) | A load that synced nothing and met a quota ruined its SQLite database |

@@ -72,8 +72,10 @@ def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(sp
         spark.sql("cache table calls")
     other = spark.newSession()
     query = "select id from calls"
+    # A full cache answers without waiting. If the writer cleared it under a slow reader, that would miss the old files.
+    hold_s = PATIENCE_S if is_cached else 4
     reader = read_just_after_the_commit(
-        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query)
+        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query), hold_s
     )
     assert reader.result() in ([10, 20], [21, 31])
     assert ids(spark, query) == [21, 31] and sorted(os.listdir(table)) == ["_SUCCESS", "day=2", "day=3"]
