@@ -471,6 +471,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [link-with-dots-makes-job-stale](link-with-dots-makes-job-stale.md) | A job that read through a link with `..` in its target was never up to date |
 | [linked-writer-loses-moved-folder](linked-writer-loses-moved-folder.md) | A writer did not follow its folder if the file had had another link |
 | [links-above-the-output-are-lost](links-above-the-output-are-lost.md) | A link or an empty folder that a task left in the folder above `$PACTFS_OUT` was thrown away |
+| [listing-loses-names-that-tmpdir-lost](listing-loses-names-that-tmpdir-lost.md) | A long listing left out the names that its temporary disk had lost |
 | [listing-shows-half-a-transaction](listing-shows-half-a-transaction.md) | A long listing showed a renamed file under neither name, or both |
 | [local-copies-crowd-out-scratch-writes](local-copies-crowd-out-scratch-writes.md) | Copies of open files took the room of scratch files |
 | [lock-changes-anothers-version](lock-changes-anothers-version.md) | A lock moves a reader that takes none on to a newer version |
