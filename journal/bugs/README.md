@@ -779,6 +779,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [retired-namenodes-audit-lines-vanish-with-no-gap](retired-namenodes-audit-lines-vanish-with-no-gap.md) | A retired namenode's lines left the audit log with no gap |
 | [retried-wal-connection-corrupts-the-database](retried-wal-connection-corrupts-the-database.md) | A WAL connection that tried again ruined its database |
 | [retries-cut-stdin-short](retries-cut-stdin-short.md) | `run --retries` gave a command only the start of its stdin |
+| [retry-of-run-gets-zeros-for-its-stdin](retry-of-run-gets-zeros-for-its-stdin.md) | A retry of `run` got zeros for its stdin, and committed them |
 | [returning-copies-displace-good-ones](returning-copies-displace-good-ones.md) | The unread copies of a returning datanode took the place of good ones |
 | [returning-copies-still-displace-good-ones](returning-copies-still-displace-good-ones.md) | Unread copies still took the place of good ones, if they spread a block or another holder was away |
 | [returning-namenode-waits-on-hung-disk](returning-namenode-waits-on-hung-disk.md) | A returning namenode asked only the follower whose disk hung |

@@ -4,10 +4,12 @@
 //! the next try before the rest. Input is only peeked at until the command has read it, since what the command leaves
 //! may be meant for whatever comes after us in a shell's loop.
 
+mod tape;
+
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::FileTypeExt;
 use std::process::Stdio;
 use std::thread::JoinHandle;
 
@@ -15,6 +17,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::RecvFlags;
 use rustix::pipe::SpliceFlags;
+
+use self::tape::Tape;
 
 /// The command's pipe holds one page, so it has room exactly when the command has read all that we gave it.
 const PAGE_BYTES: usize = 4096;
@@ -54,7 +58,7 @@ pub enum Stdin {
 pub struct Recording {
     source: File,
     is_socket: bool,
-    tape: File,
+    tape: Tape,
     bytes: u64,
 }
 
@@ -77,7 +81,7 @@ impl Stdin {
         let mut file = crate::streams::stdin()?;
         let kind = file.metadata()?.file_type();
         Ok(if kind.is_fifo() || kind.is_socket() {
-            Self::Stream(Recording { source: file, is_socket: kind.is_socket(), tape: tempfile::tempfile()?, bytes: 0 })
+            Self::Stream(Recording { source: file, is_socket: kind.is_socket(), tape: Tape::new()?, bytes: 0 })
         } else if kind.is_file() || kind.is_block_device() {
             Self::File { start: file.stream_position()?, file }
         } else {
@@ -153,7 +157,7 @@ impl Recording {
             let taken = offered.saturating_sub(rustix::io::ioctl_fionread(&command)? as usize);
             if is_new {
                 self.source.read_exact(&mut page[..taken])?;
-                self.tape.write_all(&page[..taken])?;
+                self.tape.append(&page[..taken])?;
                 self.bytes += taken as u64;
             }
             played += taken as u64;
