@@ -993,6 +993,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-accounts-are-used-up](task-accounts-are-used-up.md) | A cluster that was made afresh ran out of task accounts |
 | [task-changes-another-jobs-part](task-changes-another-jobs-part.md) | A task could change another running job's part by `chmod`, or by a hard link that was made earlier |
 | [task-freezes-its-worker](task-freezes-its-worker.md) | A task could freeze its worker by passing it sockets |
+| [task-gets-zeros-for-a-shipped-file](task-gets-zeros-for-a-shipped-file.md) | A task got zeros for a shipped file, and its job published |
 | [task-gives-up-beside-a-lone-coordinator](task-gives-up-beside-a-lone-coordinator.md) | A task gave up its commit while the coordinator was left alone |
 | [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task was blamed for a write that its disk lost |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |

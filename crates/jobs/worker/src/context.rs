@@ -10,6 +10,7 @@ use pactfs_host::{FRAME_BYTES_MAX, Host};
 use pactfs_job_api::job::{AttemptId, Job, Term};
 use pactfs_job_api::protocol::Order;
 use pactfs_job_api::record;
+use pactfs_job_api::submission::Bundle;
 use pactfs_mount::{DataView, LinkRules, Viewer};
 use pactfs_net::Outages;
 use pactfs_records::SortBudget;
@@ -214,16 +215,21 @@ impl LocalJob {
         Ok(TrackedSnapshot::new(&self.client, &self.job.pin, self.job.pinned_at.unwrap_or_default(), earlier))
     }
 
+    pub async fn bundle(&self) -> AttemptResult<Bundle> {
+        if !self.job.ships_files {
+            return Ok(Bundle::default());
+        }
+        // It came in one frame, but the submitter can have changed it since.
+        let packed = self.client.read_range(&self.job.id.bundle(), 0, FRAME_BYTES_MAX as u64).await?;
+        let (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX)
+            .map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
+        Ok(bundle)
+    }
+
     /// Fetches and unpacks the job's files, the first time.
     pub async fn folder(&self, host: &Host, processes: &Arc<Processes>) -> AttemptResult<Arc<JobFolder>> {
         let unpack = || async {
-            let mut bundle = Default::default();
-            if self.job.ships_files {
-                // It came in one frame, but the submitter can have changed it since.
-                let packed = self.client.read_range(&self.job.id.bundle(), 0, FRAME_BYTES_MAX as u64).await?;
-                (bundle, _) = wire::decode_within(&packed, wire::USER_VALUES_MAX)
-                    .map_err(|why| Error::invalid(format!("the job's files: {why}")))?;
-            }
+            let bundle = self.bundle().await?;
             let (processes, user) = (processes.clone(), self.job.user.name.clone());
             AttemptResult::Ok(Arc::new(
                 host.blocking(move || processes.work_directory.job_folder(&user, bundle)).await?,

@@ -17,21 +17,23 @@
 //! On a shared cluster the worker is root, so it writes only in folders that no task can change: a working folder is
 //! given away last.
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crate::accounts::Accounts;
 use pactfs_host::Host;
 use pactfs_job_api::submission::{Bundle, EMPTY_FOLDER, folders_of};
 use pactfs_types::{Error, check_name};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
@@ -47,6 +49,7 @@ const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
 pub(crate) const STEPS_FILE: &str = "steps";
 /// Likewise. Its clients report trouble there.
 pub(crate) const TROUBLE_FILE: &str = "trouble";
+const COPY_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct WorkDirectory {
     host: Host,
@@ -73,9 +76,17 @@ pub(crate) struct JobFolder {
     pub account: Option<u32>,
     tenancy: Option<Arc<Tenancy>>,
     /// The files below `files/`.
-    shipped: Vec<String>,
+    shipped: BTreeMap<String, Shipped>,
+    /// Whether one of those could not be copied, so that attempts must get theirs from the job's bundle.
+    is_damaged: AtomicBool,
     /// The folders there, each before those within it.
     subfolders: Vec<String>,
+}
+
+/// The file is never synced, and a write that the disk loses later reads as zeros with no error.
+struct Shipped {
+    checksum: u64,
+    is_executable: bool,
 }
 
 pub(crate) struct AttemptFolder {
@@ -220,7 +231,11 @@ impl WorkDirectory {
             chown(&folder.path, None, account)?;
             fs::set_permissions(&folder.path, Permissions::from_mode(0o710))?;
         }
-        Ok(JobFolder { folder, user: user.into(), account, tenancy, shipped: bundle.into_keys().collect(), subfolders })
+        let shipped = bundle
+            .into_iter()
+            .map(|(name, file)| (name, Shipped { checksum: xxh3_64(&file.content), is_executable: file.executable }))
+            .collect();
+        Ok(JobFolder { folder, user: user.into(), account, tenancy, shipped, is_damaged: false.into(), subfolders })
     }
 }
 
@@ -239,7 +254,7 @@ impl JobFolder {
     /// Whether a working folder holds a name that was not shipped and is not hidden. It blocks.
     pub fn has_made_files(&self, working_folder: &Path) -> bool {
         let is_shipped = |name: &str| {
-            [&self.shipped, &self.subfolders].iter().any(|all| all.binary_search_by_key(&name, String::as_str).is_ok())
+            self.shipped.contains_key(name) || self.subfolders.binary_search_by_key(&name, String::as_str).is_ok()
         };
         let mut names = fs::read_dir(working_folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
         names.any(|name| name.to_str().is_none_or(|name| !name.starts_with('.') && !is_shipped(name)))
@@ -247,7 +262,8 @@ impl JobFolder {
 
     /// It blocks.
     pub fn script_home(&self, run: impl Display) -> io::Result<AttemptFolder> {
-        let (tmp, home) = (self.folder.path.join(format!("{run}.tmp")), self.attempt_folder(run, false)?);
+        let (tmp, home) =
+            (self.folder.path.join(format!("{run}.tmp")), self.attempt_folder(run, false, None, |_| Ok(()))?.0);
         DirBuilder::new().mode(0o700).create(&tmp)?;
         chown(&tmp, self.account, self.account)?;
         fs::rename(tmp, home.folder.path.join(SCRIPTS_TMP)).map(|()| home)
@@ -264,13 +280,30 @@ impl JobFolder {
         write_for(self.account, &path, script, true).map(|()| (folder, path))
     }
 
-    /// It blocks.
-    pub fn attempt_folder(&self, attempt: impl Display, mounts: bool) -> io::Result<AttemptFolder> {
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    /// The shipped files come from `bundle`, if there is one. `watch` is called before anything is written. It blocks.
+    pub fn attempt_folder<W>(
+        &self,
+        attempt: impl Display,
+        mounts: bool,
+        bundle: Option<Bundle>,
+        watch: impl FnOnce(&Path) -> io::Result<W>,
+    ) -> io::Result<(AttemptFolder, W)> {
         let folder = Scratch::create(&self.folder.host, self.folder.path.join(attempt.to_string()))?;
+        let watching = watch(&folder.path)?;
         let subfolders = Vec::from_iter(self.subfolders.iter().map(|name| folder.path.join(name)));
         subfolders.iter().try_for_each(fs::create_dir)?;
-        for name in &self.shipped {
-            copy_shipped(&self.folder.path.join("files").join(name), &folder.path.join(name), self.account)?;
+        for (name, shipped) in &self.shipped {
+            let (from, to) = (self.folder.path.join("files").join(name), folder.path.join(name));
+            match bundle.as_ref().and_then(|bundle| bundle.get(name)) {
+                Some(file) => write_for(self.account, &to, &file.content[..], file.executable)?,
+                None => fs::File::open(from)
+                    .and_then(|original| shipped.copy(original, &to, self.account))
+                    .inspect_err(|_| self.is_damaged.store(true, Ordering::Relaxed))?,
+            }
         }
         let beside = |suffix| self.folder.path.join(format!("{attempt}.{suffix}"));
         let mount = mounts.then(|| Scratch::create(&self.folder.host, beside("mount"))).transpose()?;
@@ -278,24 +311,39 @@ impl JobFolder {
             let mut given = subfolders.iter().chain(mount.iter().chain([&folder]).map(|scratch| &scratch.path));
             given.try_for_each(|path| chown(path, self.account, self.account))?;
         }
-        Ok(AttemptFolder {
+        let made = AttemptFolder {
             user: self.user.clone(),
             account: self.account,
             tenancy: self.tenancy.clone(),
             socket: beside("txn"),
             folder,
             mount,
-        })
+        };
+        Ok((made, watching))
     }
 }
 
-/// A link would let one attempt change what the next one gets, and `gunzip` refuses a file that has one.
-fn copy_shipped(from: &Path, to: &Path, account: Option<u32>) -> io::Result<()> {
-    let original = fs::File::open(from)?;
-    write_for(account, to, &original, original.metadata()?.permissions().mode() & 0o100 != 0)
+impl Shipped {
+    /// A link would let one attempt change what the next one gets, and `gunzip` refuses a file that has one.
+    fn copy(&self, from: impl Read, to: &Path, account: Option<u32>) -> io::Result<()> {
+        let mut original = Hashing(from, Xxh3::new());
+        write_for(account, to, io::BufReader::with_capacity(COPY_BUFFER_BYTES, &mut original), self.is_executable)?;
+        match original.1.digest() == self.checksum {
+            true => Ok(()),
+            false => Err(io::Error::other("the worker's disk has damaged a file that the job ships")),
+        }
+    }
 }
 
-fn write_for(account: Option<u32>, to: &Path, mut content: impl io::Read, is_executable: bool) -> io::Result<()> {
+struct Hashing<R>(R, Xxh3);
+
+impl<R: Read> Read for Hashing<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|&bytes| self.1.update(&buffer[..bytes]))
+    }
+}
+
+fn write_for(account: Option<u32>, to: &Path, mut content: impl Read, is_executable: bool) -> io::Result<()> {
     let mut copy = fs::File::create_new(to)?;
     io::copy(&mut content, &mut copy)?;
     copy.set_permissions(Permissions::from_mode(if is_executable { 0o755 } else { 0o644 }))?;

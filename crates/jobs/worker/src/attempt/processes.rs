@@ -178,10 +178,8 @@ impl RunningAttempt {
     async fn prepare_folder(&self, processes: &Arc<Processes>) -> AttemptResult<(AttemptFolder, Arc<WritebackCheck>)> {
         let (job_folder, id) = (self.job.folder(&self.context.host, processes).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
-        let prepare = move || {
-            let folder = job_folder.attempt_folder(id, mounts)?;
-            WritebackCheck::begin(&folder.folder.path).map(|writeback| (folder, writeback))
-        };
+        let bundle = if job_folder.is_damaged() { Some(self.job.bundle().await?) } else { None };
+        let prepare = move || job_folder.attempt_folder(id, mounts, bundle, WritebackCheck::begin);
         Ok(self.context.host.blocking(prepare).await?)
     }
 

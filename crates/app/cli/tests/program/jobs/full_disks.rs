@@ -70,6 +70,23 @@ fn a_task_that_fails_after_its_disk_has_lost_a_write_is_not_blamed() {
     check_lost_write_is_noticed("disk", "head -c 32M /dev/urandom > step; sync step; exit 1");
 }
 
+/// The first attempt plays the disk, which has lost the worker's own copy.
+#[test]
+fn no_attempt_gets_a_shipped_file_that_the_disk_has_damaged() {
+    let rig = Rig::without_accounts(1, 1);
+    let reference = rig.local.join("reference");
+    std::fs::write(&reference, "true bytes\n").unwrap();
+    rig.put("/in", "x\n");
+    let damage =
+        "chmod u+w ../files/reference && head -c 11 /dev/zero > ../files/reference && touch $LOCAL/damaged; exit 1";
+    let map = format!(
+        "duplicates = false\nmap.files = [{reference:?}]\n\
+         map.command = 'if [ $PACTFS_ATTEMPT = 0 ]; then {damage}; fi; cat reference'"
+    );
+    assert_eq!(rig.run("job", "/in", &map), "true bytes\n");
+    assert!(rig.local.join("damaged").exists());
+}
+
 const LOSING_A_WRITE: &str = "head -c 32M /dev/urandom > $TMPDIR/step; sync $TMPDIR/step; rm $TMPDIR/step";
 
 /// The disk has less room than it claims, so its writes fail only when the kernel writes them back.
