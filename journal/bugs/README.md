@@ -804,6 +804,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
+| [run-hangs-if-its-parent-ignores-sigchld](run-hangs-if-its-parent-ignores-sigchld.md) | `pactfs run` can hang if its parent ignores `SIGCHLD` |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |
 | [run-leaves-stopped-process](run-leaves-stopped-process.md) | `run` could leave a process frozen for ever |

@@ -232,6 +232,8 @@ impl RunArgs {
         txn: Files,
         socket: &Path,
     ) -> Result<(RunningCommand, Option<Mounted>)> {
+        // Our parent may have left this signal ignored, and then the kernel would discard the command's status.
+        drop(signal(SignalKind::child())?);
         let (mut mounted, mut real_dir) = (None, None);
         let real_site = self.task_site.as_deref().and_then(|site| site.canonicalize().ok());
         if let Some(mut dir) = inherited_mount(socket).filter(|_| self.mount) {

@@ -181,3 +181,12 @@ fn a_joined_reader_does_not_go_on_in_a_file_that_has_taken_its_files_name() {
     assert_eq!(done.code, Some(1), "{}", done.stderr);
     assert_eq!(cluster.sh("pactfs ls /"), "link\nnew\ntable\n");
 }
+
+/// With that signal ignored, the kernel discards the status of a command that ends quickly.
+#[test]
+fn it_stops_ignoring_its_childrens_ends_before_it_starts_its_command() {
+    let cluster = Cluster::new();
+    let status = cluster.sh("timeout -s KILL 100 env --ignore-signal=CHLD pactfs run -- grep SigIgn /proc/self/status");
+    let ignored = u64::from_str_radix(status.split_whitespace().nth(1).unwrap(), 16).unwrap();
+    assert_eq!(ignored >> (rustix::process::Signal::CHILD.as_raw() - 1) & 1, 0);
+}
