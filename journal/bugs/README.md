@@ -250,6 +250,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [export-exits-1-after-making-folders](export-exits-1-after-making-folders.md) | `export` exits 1 after it has made folders |
 | [export-fails-on-a-top-that-it-has-closed](export-fails-on-a-top-that-it-has-closed.md) | An export failed on a top that it had closed itself |
 | [export-killed-before-a-reboot-blocks-another-users](export-killed-before-a-reboot-blocks-another-users.md) | An export that died with its machine blocks other users' exports (open) |
+| [export-splits-kept-hard-links](export-splits-kept-hard-links.md) | `export` and `cp --at` split the hard links of what jobs have kept (open) |
 | [export-to-a-closed-top-is-not-fenced](export-to-a-closed-top-is-not-fenced.md) | An export that may not write in its top folder was not fenced |
 | [exports-from-two-machines-mix-two-moments](exports-from-two-machines-mix-two-moments.md) | Two machines' exports to one shared folder mixed two moments |
 | [failed-cache-block-refuses-all-later-writes](failed-cache-block-refuses-all-later-writes.md) | A cache's failed block leaves all later writes refused |
@@ -389,6 +390,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [import-links-a-file-to-anothers-bytes](import-links-a-file-to-anothers-bytes.md) | An import gave a file the bytes of another |
 | [import-takes-attributes-from-a-snapshots-draft](import-takes-attributes-from-a-snapshots-draft.md) | An import took attributes from a draft of `cp --at -r` |
 | [import-tears-a-mapped-file](import-tears-a-mapped-file.md) | An import tore a file that was changed through a mapping |
+| [incremental-tar-misses-a-renamed-file](incremental-tar-misses-a-renamed-file.md) | An incremental `tar` misses a file that was renamed over another (open) |
 | [indexes-of-runs-fill-a-worker](indexes-of-runs-fill-a-worker.md) | The indexes of a job's runs could fill a worker's memory |
 | [interrupted-change-of-namenodes](interrupted-change-of-namenodes.md) | After a power cut during `node retire` of a dead namenode, writes wait and the command cannot be run again (open) |
 | [interrupted-join-of-a-namenode](interrupted-join-of-a-namenode.md) | After a power cut during `node join`, the command could not be run again |
@@ -508,6 +510,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [maintenance-strands-open-transactions](maintenance-strands-open-transactions.md) | `maintenance start` let every holder of an open transaction's block be switched off |
 | [make-keeps-a-target-that-was-closed-late](make-keeps-a-target-that-was-closed-late.md) | `make` keeps a target that was closed after its source was edited (open) |
 | [make-misses-a-write-that-commits-later](make-misses-a-write-that-commits-later.md) | `make` and `tar -g` missed a write that committed after they had run |
+| [many-cats-in-a-script-hang](many-cats-in-a-script-hang.md) | A batch script with over 128 file commands in one pipeline hangs for good (open) |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
 | [many-links-within-an-output-fail-a-machine-link](many-links-within-an-output-fail-a-machine-link.md) | Many absolute links within an output fail a sound link to the machine (open) |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
@@ -735,6 +738,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [repeated-revocation-outlives-an-abandoned-restore](repeated-revocation-outlives-an-abandoned-restore.md) | A revocation outlived a restore that was given up |
 | [repeated-submit-fails-the-next-job](repeated-submit-fails-the-next-job.md) | A job that was submitted twice fails the one after it for a later change (open) |
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
+| [replaced-folders-quota-binds-a-linked-file](replaced-folders-quota-binds-a-linked-file.md) | A replaced folder's quota still binds a file that has another name (open) |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
 | [replayed-copy-from-a-deleted-snapshot-commits-nothing](replayed-copy-from-a-deleted-snapshot-commits-nothing.md) | A copy from a snapshot could be confirmed though it had copied nothing |
@@ -842,7 +846,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
+| [scripts-command-waits-for-its-readers-helper](scripts-command-waits-for-its-readers-helper.md) | In a batch script, a file command waits for, or kills, the helpers of a process substitution (open) |
 | [scripts-run-commits-after-an-ignored-failed-read](scripts-run-commits-after-an-ignored-failed-read.md) | In a batch script, `pactfs run` commits though its command has ignored a read of damaged bytes |
+| [scripts-run-is-not-stopped-early](scripts-run-is-not-stopped-early.md) | In a batch script, `pactfs run` does not stop a command that can no longer commit (open) |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
@@ -875,6 +881,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [silent-target-outlasts-timeout](silent-target-outlasts-timeout.md) | A silent target outlasted `--timeout` |
 | [silent-workers-transactions-last-longer](silent-workers-transactions-last-longer.md) | The transactions of a silent worker stay open for 40 s, where 20 were promised |
+| [site-link-has-the-wrong-size](site-link-has-the-wrong-size.md) | Away from the site path, a link's size is not that of its text, and `cpio` copies it to another file (open) |
 | [size-watch-slows-a-commit](size-watch-slows-a-commit.md) | A mount kept asking for the size of a file whose commit was waiting for answers |
 | [skewed-namenode-uses-up-scheduled-snapshots](skewed-namenode-uses-up-scheduled-snapshots.md) | A namenode with a wrong clock used up the scheduled snapshots |
 | [skipped-list-is-counted-as-data-after-upgrade](skipped-list-is-counted-as-data-after-upgrade.md) | A job from before an upgrade read `_SKIPPED` as data |
