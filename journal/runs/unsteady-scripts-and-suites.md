@@ -15,3 +15,4 @@ The Python suite ran in shuffled orders, with the garbage collector off, frequen
 | `service-discards-a-killed-afreshs-draft`, `lost-workers-script-keeps-zeros` | None | Each started a process that needs what one that it had just killed may still hold. | They wait for its end. |
 | `rollback-that-no-datanode-heard-of` | None | It copied the namenodes' folders before all their threads had stopped. | It waits for that. |
 | `late-datanodes-and-new-secrets-revive-a-key`, `failed-close-commits-beside-another-appender`, `finalize-passes-a-silent-old-worker` | None | A sleep, or a second look, stood for an event in the set-up. | They wait for the event. |
+| `own-appender-gives-an-opener-a-stale-descriptor` | Exit 2, when the namenodes stalled for 5.5 s | Its mounts gave up after 5 s, with `EIO`. | They wait for a minute. |
