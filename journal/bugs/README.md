@@ -168,6 +168,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copy-from-snapshot-remakes-parents-with-fewer-copies](copy-from-snapshot-remakes-parents-with-fewer-copies.md) | `cp --at -r` made missing parents without their copies and coding |
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
+| [copy-under-a-lost-lock-still-commits](copy-under-a-lost-lock-still-commits.md) | `cat` and `cp` still commit for a program that has lost its lock |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
 | [cp-copies-link-not-file](cp-copies-link-not-file.md) | `cp` of a symbolic link made another link, and no copy |
 | [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |

@@ -2,6 +2,8 @@
 //!
 //! It commits at once, and only in the plain case: the source is the newest version with nothing to commit, and nobody here
 //! reads the target. Otherwise we decline, and the kernel copies through its pages.
+//!
+//! It is checked and fenced as a write is. If it is refused we decline too, and the kernel's writes then report why.
 
 use std::sync::Arc;
 
@@ -21,12 +23,12 @@ const DECLINED: FuseError = FuseError(Errno::EOPNOTSUPP);
 const SHARED_BYTES_MAX: u64 = (PAGE_MAX as u64 / 4) << 20;
 
 impl Tree {
-    /// Gives how many bytes it has copied. The kernel holds the target's lock, and has written back both files' pages.
+    /// Gives how many bytes it has copied for `thread`. The kernel holds the target's lock, and has written back both files' pages.
     pub async fn copy(
         self: &Arc<Self>,
         source: &OpenFile,
         start: u64,
-        target: &OpenFile,
+        (target, thread): (&OpenFile, u32),
         offset: u64,
         length: u64,
     ) -> Result<u64> {
@@ -48,7 +50,7 @@ impl Tree {
         let (from, range) = (&source.grip.path, start..start + bytes);
         let clone =
             |to: &FsPath| Op::CloneRange { from: from.clone(), version, range: range.clone(), to: to.clone(), offset };
-        self.share(clone, bytes, target, offset, source.node.inode == target.node.inode).await
+        self.share(clone, bytes, (target, thread), offset, source.node.inode == target.node.inode).await
     }
 
     /// The same, from a file in `/.snapshots`.
@@ -56,7 +58,7 @@ impl Tree {
         self: &Arc<Self>,
         source: &PastFile,
         start: u64,
-        target: &OpenFile,
+        (target, thread): (&OpenFile, u32),
         offset: u64,
         length: u64,
     ) -> Result<u64> {
@@ -69,7 +71,7 @@ impl Tree {
         if !client.ok_or(DECLINED)?.status().await.is_ok_and(|status| status.format >= Format(4)) {
             return Err(DECLINED);
         }
-        self.share(|to| source.clone_op(start..start + bytes, to, offset), bytes, target, offset, false).await
+        self.share(|to| source.clone_op(start..start + bytes, to, offset), bytes, (target, thread), offset, false).await
     }
 
     /// Commits the operation that `clone` makes of the target's path, which lays so many `bytes` at `offset`.
@@ -77,7 +79,7 @@ impl Tree {
         self: &Arc<Self>,
         clone: impl Fn(&FsPath) -> Op,
         bytes: u64,
-        target: &OpenFile,
+        (target, thread): (&OpenFile, u32),
         offset: u64,
         is_from_itself: bool,
     ) -> Result<u64> {
@@ -86,6 +88,8 @@ impl Tree {
             return Err(DECLINED);
         }
         let _order = node.order.lock().await;
+        self.check_may_edit(target, offset..offset + bytes).await.map_err(|_| DECLINED)?;
+        let fence = self.fence_of_writer(target, thread).await;
         // The truncation of `O_TRUNC` commits with the copy, so that nobody finds the file empty.
         if is_from_itself || self.is_transaction || !node.state.lock().is_only_emptied() {
             node.state.lock().seal();
@@ -98,7 +102,10 @@ impl Tree {
             if !state.is_secured || state.is_private || (state.has_layers() && !empties) || state.reader().is_some() {
                 return Err(DECLINED);
             }
-            Layer::new(self.tick(), target.grip.clone(), state.stat.size.max(offset + bytes), &self.buffers)
+            let mut layer =
+                Layer::new(self.tick(), target.grip.clone(), state.stat.size.max(offset + bytes), &self.buffers);
+            layer.fence = state.layers().find_map(|it| it.fence.clone()).or(fence.filter(|_| !state.is_log));
+            layer
         };
         let ops =
             |to: &FsPath| empties.then(|| Op::Truncate { path: to.clone(), size: 0 }).into_iter().chain([clone(to)]);

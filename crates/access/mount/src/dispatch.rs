@@ -287,7 +287,7 @@ impl Filesystem for Dispatch {
             [] (handle, offset, length, how) -> ReplyEmpty, () => reply.ok();
         copy_file_range(_: INodeNo, source: FileHandle, start: u64, _: INodeNo, target: FileHandle, offset: u64,
             length: u64, _: CopyFileRangeFlags)
-            [] (source, start, target, offset, length) -> ReplyCopyFileRange, bytes => reply.copied(bytes);
+            [] (&call, source, start, target, offset, length) -> ReplyCopyFileRange, bytes => reply.copied(bytes);
         getlk(_: INodeNo, handle: FileHandle, owner: LockOwner, start: u64, end: u64, how: LockType)
             [] (handle, owner, start, end, how) -> ReplyLock, held => match held {
                 Some((start, end, how, process)) => reply.locked(start, end, how, process),

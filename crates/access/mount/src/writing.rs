@@ -102,16 +102,7 @@ impl Tree {
             let fence = self.fence_of_opener(file).await;
             return allowed.and_then(|()| self.take(file, edit, fence)).inspect_err(|&fault| self.lose(node, fault));
         }
-        file.check_may_write()?;
-        file.check_undoes_nothing(edit.overwritten()).await?;
-        if let Some(name) = file.opened_as.as_ref().filter(|_| edit.overwritten().contains(&0)) {
-            self.commit_checkpoint(name).await?;
-        }
-        // Its commit would be refused, and that could cost the others their writes.
-        let is_anothers = |it: &Opener| it.access.write && it.grip.tenant.number != file.grip.tenant.number;
-        if node.state.lock().files.iter().any(is_anothers) {
-            self.tenants.refuse_if_revoked(&file.grip.tenant).await?;
-        }
+        self.check_may_edit(file, edit.overwritten()).await?;
         let fence = match &edit {
             Edit::Write { offset, data, appends: true, thread } => {
                 self.admit_append(node, *thread, *offset..offset + data.len() as u64).await?;
@@ -143,6 +134,21 @@ impl Tree {
             self.secure(file).await?;
         }
         self.take(file, edit, fence)
+    }
+
+    /// Call this before any edit that a system call asks for.
+    pub async fn check_may_edit(self: &Arc<Self>, file: &OpenFile, overwritten: Range<u64>) -> Result<()> {
+        file.check_may_write()?;
+        file.check_undoes_nothing(overwritten.clone()).await?;
+        if let Some(name) = file.opened_as.as_ref().filter(|_| overwritten.contains(&0)) {
+            self.commit_checkpoint(name).await?;
+        }
+        // Its commit would be refused, and that could cost the others their writes.
+        let is_anothers = |it: &Opener| it.access.write && it.grip.tenant.number != file.grip.tenant.number;
+        if file.node.state.lock().files.iter().any(is_anothers) {
+            self.tenants.refuse_if_revoked(&file.grip.tenant).await?;
+        }
+        Ok(())
     }
 
     /// As `wait_for_room`, but it tears no append. It also seals a full layer between two.

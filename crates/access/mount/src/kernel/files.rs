@@ -197,6 +197,7 @@ impl KernelRequests {
 
     pub async fn copy_file_range(
         &self,
+        request: &Call,
         source: FileHandle,
         start: u64,
         target: FileHandle,
@@ -205,10 +206,10 @@ impl KernelRequests {
     ) -> Result<u64> {
         if is_past(source.0) {
             let (source, target) = (self.tree.snapshots.file(source)?, self.tree.file(target)?);
-            return Ok(self.tree.copy_past(&source, start, &target, offset, length).await?);
+            return Ok(self.tree.copy_past(&source, start, (&target, request.thread), offset, length).await?);
         }
         let (source, target) = (self.tree.file(source)?, self.tree.file(target)?);
-        Ok(self.tree.copy(&source, start, &target, offset, length).await?)
+        Ok(self.tree.copy(&source, start, (&target, request.thread), offset, length).await?)
     }
 }
 

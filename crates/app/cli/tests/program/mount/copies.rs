@@ -1,6 +1,6 @@
 //! `copy_file_range`, which shares blocks where it can.
 
-use super::{Mounted, cluster, python};
+use super::{Mounted, cluster, python, said_on_two_mounts};
 
 #[test]
 fn cp_shares_blocks_on_both_kinds_of_mount() {
@@ -51,4 +51,32 @@ fn a_copy_has_the_version_that_its_source_shows_with_its_holes_and_uncommitted_w
     let (program, expected) = (python(&cluster, program), "3 !old--\n5 !-er00N\n5 !-er00N\n2 !-----00ne\n");
     assert_eq!(cluster.sh(&program), expected);
     assert_eq!(cluster.sh(&format!("pactfs run --mount -- {program}")), expected);
+}
+
+#[test]
+fn a_copy_shares_blocks_under_a_lock_and_is_refused_once_that_is_lost() {
+    let program = r#"
+        sh("head -c 100000 /dev/urandom | pactfs put - /source; pactfs snapshot create v1")
+        fcntl.flock(lock := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX)
+        sources = [os.open(path, os.O_RDONLY) for path in ["here/source", "here/.snapshots/v1/source"]]
+        def targets(name):
+            return [os.open(f"here/{name}{nth}", os.O_WRONLY | os.O_CREAT) for nth in range(2)]
+        def copy(targets):
+            return [attempt(os.copy_file_range, source, target, 100000, 0, 0) for source, target in zip(sources, targets)]
+        def blocks(name):
+            return sh(f"pactfs blocks --json /{name} | grep -o '\"block\":\"[^\"]*'")
+        held, lost = targets("held"), targets("lost")
+        print(copy(held), blocks("held0") == blocks("held1") == blocks("source"))
+        # No child can start while the mount is paused, since it closes our descriptors.
+        next_holder = subprocess.Popen(["flock", "there/f", "true"])
+        os.kill(HERE, signal.SIGSTOP)
+        try:
+            assert next_holder.wait() == 0
+        finally:
+            os.kill(HERE, signal.SIGCONT)
+        print(copy(lost))
+        [attempt(os.close, target) for target in lost]
+        print(sh("pactfs cat /lost0 /lost1 | wc -c"), end="")"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "[100000, 100000] True\n['EIO', 'EIO']\n0\n");
 }
