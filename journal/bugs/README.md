@@ -401,6 +401,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-across-finalize-is-wrongly-stale](job-across-finalize-is-wrongly-stale.md) | A job that ran across `finalize` was stale for its own `chmod` |
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
+| [job-fails-if-its-old-output-changes-group](job-fails-if-its-old-output-changes-group.md) | A job fails if its old output is given to another group meanwhile |
 | [job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file](job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file.md) | A job is stale by a later job's `chmod` of a file that it read in a snapshot (open) |
 | [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job was stale by its own `chmod` behind a link or a rename |
 | [job-is-stale-by-its-own-chmod-behind-a-replaced-link](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) | A job is stale by its own `chmod` behind a link that was made afresh (open) |

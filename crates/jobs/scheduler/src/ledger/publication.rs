@@ -18,7 +18,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::OnceCell;
 
 use super::win_records::{read_machine_paths, require_records};
-use super::{Ledger, encode, folder, replaced, stat};
+use super::{Ledger, encode, folder, persist, replaced, stat};
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
@@ -44,6 +44,39 @@ impl OutputGroup {
 impl Ledger {
     /// Returns how the job ends: published, or cancelled if that came first.
     pub async fn publish(
+        &self,
+        submitter: &Client,
+        job: &Job,
+        maps: u32,
+        inputs: InputDigest,
+        read_data: bool,
+    ) -> Result<JobState> {
+        match self.try_publish(submitter, job, maps, inputs, read_data).await {
+            Err(error) if error.kind == ErrorKind::Denied && self.renew_group(submitter, job).await? => {
+                self.try_publish(submitter, job, maps, inputs, read_data).await
+            }
+            published => published,
+        }
+    }
+
+    /// The old output may have been given a group that only an administrator can give the new one. Returns whether to try again.
+    async fn renew_group(&self, submitter: &Client, job: &Job) -> Result<bool> {
+        let rehearsed =
+            if job.spec.replace { persist(&self.host, || rehearse(submitter, &job.spec)).await.ok() } else { None };
+        let Some(OutputGroup(group)) = &rehearsed.and_then(|it| it.group) else { return Ok(false) };
+        self.transact(&self.client, |txn| async move {
+            let [out] = self.look(&txn, [stat(job.id.out())]).await?;
+            // The submitter could have put something else in its place.
+            if !matches!(out, Some(Answer::Stat(out)) if out.kind == Kind::Dir && out.owner == job.user.name) {
+                return Ok(false);
+            }
+            let change = AttributeChange { group: Some(group.clone()), ..Default::default() };
+            txn.commit_with(vec![Op::SetAttributes { path: job.id.out(), change }]).await.map(|()| true)
+        })
+        .await
+    }
+
+    async fn try_publish(
         &self,
         submitter: &Client,
         job: &Job,

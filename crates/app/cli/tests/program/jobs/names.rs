@@ -92,6 +92,25 @@ fn a_published_job_is_joined_only_while_its_input_and_output_are_unchanged() {
 }
 
 #[test]
+fn a_replaced_output_keeps_a_group_that_it_was_given_while_its_job_ran() {
+    let rig = Rig::new(1, 1);
+    rig.add_user("ada", "lab");
+    rig.sh(
+        "echo x | pactfs put - /in; pactfs mkdir -p /out/job; pactfs chown ada:lab /out; pactfs chown ada:lab /out/job",
+    );
+    let spec = rig.spec("job", "/in", &format!("replace = true\nmap.command = '{FAILPOINT}; failpoint mapping; cat'"));
+    rig.arm("mapping");
+    rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
+    rig.reach("mapping");
+    rig.sh("pactfs chown :clinic /out/job; pactfs chmod 2750 /out/job");
+    rig.release("mapping");
+    rig.sh("pactfs --cluster ada.toml job wait job");
+    let output = rig.json("stat /out/job");
+    assert_eq!((&output["owner"], &output["group"]), (&"ada".into(), &"clinic".into()));
+    assert_eq!(rig.output("job"), "x\n");
+}
+
+#[test]
 fn a_replaced_output_keeps_its_mode_and_group() {
     let rig = rig_with_users();
     let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'cat'");
