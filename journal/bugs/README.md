@@ -742,6 +742,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [replaced-folder-hides-a-missed-name](replaced-folder-hides-a-missed-name.md) | A missed name was forgotten if others replaced the folder that the job had made for it |
 | [replaced-folders-quota-binds-a-linked-file](replaced-folders-quota-binds-a-linked-file.md) | A replaced folder's quota still binds a file that has another name (open) |
 | [replaced-output-hides-change](replaced-output-hides-change.md) | A job was up to date though others had changed the old output after its tasks read that |
+| [replaced-output-loses-copies-set-during-the-job](replaced-output-loses-copies-set-during-the-job.md) | A replaced output loses copies that were set while its job ran (open) |
 | [replacing-destroys-what-tasks-put-there](replacing-destroys-what-tasks-put-there.md) | A job with `replace = true` destroyed what its tasks had put at its output's path |
 | [replayed-copy-from-a-deleted-snapshot-commits-nothing](replayed-copy-from-a-deleted-snapshot-commits-nothing.md) | A copy from a snapshot could be confirmed though it had copied nothing |
 | [replica-test-finds-folder-locked](replica-test-finds-folder-locked.md) | A test of the replicas once found a restarted node's folder locked |
