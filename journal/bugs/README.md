@@ -717,6 +717,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [removed-log-fails-script](removed-log-fails-script.md) | Removing a running script's log failed it |
 | [removed-log-fails-sqlites-commit](removed-log-fails-sqlites-commit.md) | A removed log failed SQLite's commit |
 | [removed-newest-audit-file-leaves-no-gap](removed-newest-audit-file-leaves-no-gap.md) | Removing the audit log's newest file left no gap |
+| [removed-open-file-reads-zeros-that-tmpdir-lost](removed-open-file-reads-zeros-that-tmpdir-lost.md) | A removed, open file read zeros that the mount's temporary disk had lost |
 | [removed-queue-returns-open-to-all](removed-queue-returns-open-to-all.md) | A removed queue came back open to all |
 | [removed-schedules-snapshots-are-shed](removed-schedules-snapshots-are-shed.md) | Full disks cost the snapshots of a removed schedule |
 | [removed-system-folder-mixes-up-jobs](removed-system-folder-mixes-up-jobs.md) | After an administrator removed `/.pactfs`, a job published another's output |

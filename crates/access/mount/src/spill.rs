@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use fuser::Errno;
+use parking_lot::Mutex;
 use rangemap::RangeMap;
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
@@ -20,11 +21,40 @@ pub struct Spill {
     local: Arc<File>,
     /// Whether a range has data there, or is zeros. Elsewhere what lies beneath shows.
     has_data: RangeMap<u64, bool>,
+    writeback: Arc<Mutex<Writeback>>,
+}
+
+/// A write that the disk loses later reads as zeros, and only a sync tells of that, once. So none is read before a sync.
+#[derive(Default)]
+enum Writeback {
+    #[default]
+    Done,
+    Pending,
+    Failed,
+}
+
+impl Writeback {
+    fn begin(&mut self) {
+        if let Self::Done = self {
+            *self = Self::Pending;
+        }
+    }
+
+    fn finish(&mut self, local: &File) -> io::Result<()> {
+        if let Self::Pending = self {
+            *self = if local.sync_data().is_ok() { Self::Done } else { Self::Failed };
+        }
+        if let Self::Failed = self { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+    }
 }
 
 impl Spill {
     pub async fn new() -> Result<Self> {
-        Ok(Self { local: Arc::new(on_local_disk(tempfile::tempfile).await?), has_data: RangeMap::new() })
+        on_local_disk(tempfile::tempfile).await.map(Self::in_file)
+    }
+
+    fn in_file(local: File) -> Self {
+        Self { local: Arc::new(local), has_data: RangeMap::new(), writeback: Arc::default() }
     }
 
     pub async fn add(&mut self, layer: &Layer) -> Result<()> {
@@ -32,7 +62,10 @@ impl Spill {
         for (offset, patch) in &patches {
             self.has_data.insert(*offset..offset + patch.len(), matches!(patch, Patch::Data(_)));
         }
+        let writeback = self.writeback.clone();
         on_local_disk(move || {
+            let mut writeback = writeback.lock();
+            writeback.begin();
             let size = local.metadata()?.len();
             for (offset, patch) in patches {
                 match patch {
@@ -53,10 +86,12 @@ impl Spill {
         let cut =
             |(part, &has_data): (&Range<u64>, _)| (part.start.max(range.start)..part.end.min(range.end), has_data);
         let (local, parts) = (self.local.clone(), Vec::from_iter(self.has_data.overlapping(range).map(cut)));
+        let writeback = self.writeback.clone();
         let read = move |(Range { start, end }, has_data): (Range<u64>, bool)| {
             if !has_data {
                 return Ok((start, Patch::Zeros(end - start)));
             }
+            writeback.lock().finish(&local)?;
             let mut data = vec![0; (end - start) as usize];
             local.read_exact_at(&mut data, start).map(|()| (start, Patch::Data(data.into())))
         };
@@ -69,4 +104,28 @@ async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> +
         tracing::warn!("cannot keep an open file's writes in $TMPDIR: {error}");
         FuseError(Errno::from(error))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_client::Files;
+    use pactfs_types::FsPath;
+
+    use super::*;
+    use crate::layer::Buffers;
+    use crate::tenants::{Grip, Tenant};
+
+    /// `/dev/zero` is a disk that takes every write, reads as zeros, and fails a sync.
+    #[tokio::test]
+    async fn writes_that_the_disk_has_lost_are_never_read_as_zeros() {
+        let mut spill = Spill::in_file(File::options().read(true).write(true).open("/dev/zero").unwrap());
+        let tenant = Arc::new(Tenant { number: 0, files: Files::join("unused"), client: None });
+        let mut layer = Layer::new(0, Grip { tenant, path: FsPath::root() }, 0, &Buffers::default());
+        layer.write(0, "data".into());
+        layer.close_tail();
+        spill.add(&layer).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(spill.patches_in(&(0..4)).await.err(), Some(FuseError::IO));
+        }
+    }
 }
