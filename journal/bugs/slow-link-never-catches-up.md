@@ -8,6 +8,8 @@
 
 **Test.** `a_batch_that_outlasts_the_timeout_on_a_slow_link_is_fetched_and_sent_once` in `replica/tests/cluster.rs`.
 
+**Later.** That test failed once under load, with two copies sent. If an answer took over 200 ms to prepare, a repeat was already waiting, and was read before the writer had moved any of the first copy. The answer is now flushed at once. With 32 copies of the test on two cores, 16 of 64 runs failed before, and 0 of 64 after.
+
 **Cost.** If a source stops in the middle of a slow answer, another is tried only after 15 s.
 
 **Found by.** [A review](../reviews/testers.md), by reading.

@@ -329,6 +329,8 @@ impl Peers {
                 if let Some(answer) = node.answer(&mut session, frame).await.filter(|_| sender.has_room()) {
                     answered = (answer.call, sender.bulk_bytes());
                     sender.send(answer);
+                    // A repeat may be waiting already, and must find that the answer has begun to go out.
+                    sender.flush();
                 }
                 continue;
             }
