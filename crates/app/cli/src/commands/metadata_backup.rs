@@ -144,16 +144,23 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
         answer = ahead?;
     }
     partial.as_file().sync_all()?;
-    ask(client, BackupRequest::Keep { id, manifest: manifest.clone() }).await?;
-    let (finished, partial_path) = (writer.finish(), partial.path().to_owned());
-    let synced = finished.and_then(|()| partial.as_file().sync_all());
-    if let Err(error) = synced.and_then(|()| partial.persist_noclobber(file).map_err(|refusal| refusal.error)) {
+    let (kept, partial_path) =
+        (ask(client, BackupRequest::Keep { id, manifest: manifest.clone() }).await, partial.path().to_owned());
+    let is_unanswered = |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Unknown);
+    let finished = match kept {
+        Err(error) if !error.downcast_ref().is_some_and(is_unanswered) => return Err(error),
+        kept => kept.and_then(move |_| Ok(writer.finish()?)),
+    };
+    let named = finished.and_then(|()| {
+        partial.as_file().sync_all()?;
+        Ok(partial.persist_noclobber(file).map_err(|refusal| refusal.error)?)
+    });
+    if let Err(error) = named {
         // By this `prune` knows that the backup was never finished. Another run may have removed the first.
         if !file.exists() {
             _ = File::create(partial_path);
         }
-        let left = format!("{error}; the cluster lists it as {name}@{}, until you delete that", manifest.position);
-        bail!(Error::unknown(left));
+        bail!(Error::unknown(format!("{error:#}; the cluster may list it as {name}@{}", manifest.position)));
     }
     File::open(folder)?.sync_all()?;
     Ok(manifest)

@@ -165,6 +165,34 @@ fn a_backup_whose_partial_file_was_removed_takes_no_place_in_its_series() {
     assert_eq!(code, Some(3));
 }
 
+/// The library stops the command at its second sync, just before it asks for the backup to be listed.
+#[test]
+fn a_backup_that_is_not_told_whether_it_is_listed_takes_no_place_in_its_series() {
+    let cluster = Cluster::new();
+    let add = || {
+        let name = cluster.json("admin backup daily --keep 3")["name"].as_str().unwrap().to_owned();
+        cluster.sh(&format!("mv daily/{name} safe"));
+        name + "\n"
+    };
+    cluster.sh("mkdir daily safe; cc -shared -fPIC -include signal.h -include unistd.h -o hold.so -x c - <<< \
+        'int fsync(int file) { static int calls; if (++calls == 2) raise(SIGSTOP); return fdatasync(file); }'");
+    let first = add();
+    let mut held = cluster.command("--timeout 10s admin backup daily --keep 3".split(' '));
+    let mut held = held.env("LD_PRELOAD", cluster.scratch().join("hold.so")).spawn().unwrap();
+    eventually("it has stopped", || {
+        std::fs::read_to_string(format!("/proc/{}/stat", held.id())).unwrap().contains(") T ")
+    });
+    let coordinator = cluster.json("status")["coordinator"].take();
+    let others = Vec::from_iter(["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name));
+    others.iter().for_each(|name| cluster.pause(name).unwrap());
+    cluster.sh(&format!("kill -CONT {}", held.id()));
+    assert!(!held.wait().unwrap().success());
+    others.iter().for_each(|name| cluster.resume(name).unwrap());
+    cluster.sh("pactfs admin wait-safe");
+    let kept = [first, add(), add()].concat();
+    assert_eq!(cluster.sh("pactfs admin backup list | cut -d' ' -f1"), kept);
+}
+
 #[test]
 fn of_two_backups_with_one_name_only_the_one_that_is_meant_is_deleted() {
     let cluster = Cluster::new();
