@@ -843,6 +843,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began (open) |
+| [script-ignores-an-unreadable-cluster-flag](script-ignores-an-unreadable-cluster-flag.md) | In a script, a `--cluster` that cannot be read can be ignored |
 | [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
@@ -850,9 +851,11 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |
+| [scripts-command-drains-a-pipe-for-its-key](scripts-command-drains-a-pipe-for-its-key.md) | A script's file command reads its own input as a client file, and saves an empty file |
 | [scripts-command-waits-for-its-readers-helper](scripts-command-waits-for-its-readers-helper.md) | In a batch script, a file command waits for, or kills, the helpers of a process substitution (open) |
 | [scripts-run-commits-after-an-ignored-failed-read](scripts-run-commits-after-an-ignored-failed-read.md) | In a batch script, `pactfs run` commits though its command has ignored a read of damaged bytes |
 | [scripts-run-is-not-stopped-early](scripts-run-is-not-stopped-early.md) | In a batch script, `pactfs run` does not stop a command that can no longer commit (open) |
+| [scripts-run-refuses-its-submitters-own-file](scripts-run-refuses-its-submitters-own-file.md) | In a script, `run` refuses a command that names its submitter's own file |
 | [scrub-misses-or-forgets-damage](scrub-misses-or-forgets-damage.md) | `fsck` passed a store that the next start would set aside, and a scrub could forget what another had found |
 | [scrubber-never-returns-to-old-blocks](scrubber-never-returns-to-old-blocks.md) | The scrubber never came back to old blocks while new ones were written |
 | [second-cut-file-is-not-recovered](second-cut-file-is-not-recovered.md) | The way back to a cut commit worked only once |
@@ -1045,6 +1048,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [two-workers-share-an-account](two-workers-share-an-account.md) | Two workers on one machine gave two users the same account |
 | [txn-list-hides-running-put](txn-list-hides-running-put.md) | `txn list` did not show a `put` that was under way |
 | [unanswered-cancellation-ends-next-job](unanswered-cancellation-ends-next-job.md) | A `job cancel` that gave up on the schedulers could end a second job |
+| [unanswered-metadata-backup-displaces-a-real-one](unanswered-metadata-backup-displaces-a-real-one.md) | A backup of the metadata that got no answer counts among the newest, and frees a real one |
 | [unbuffered-appender-finds-the-end-at-zero](unbuffered-appender-finds-the-end-at-zero.md) | In a transaction, an unbuffered Python appender finds its file's end at 0 |
 | [unclosed-file-is-lost-unheard-at-os-exit](unclosed-file-is-lost-unheard-at-os-exit.md) | A file that is never closed is lost unheard at `os._exit` (open) |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |

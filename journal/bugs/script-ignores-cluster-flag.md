@@ -5,7 +5,7 @@
 **Cause.** `Context::run_link` takes any file that equals the present `PACTFS_CLUSTER` for the submitter's, so it cannot tell a typed flag from the variable. `run_in_script` sets no `PACTFS_TXN_CLUSTER`, so `check_joinable` takes whatever is inherited for the transaction's own. The manual says that the variable alone is ignored there, but not the flag.
 
 **Fix.** Before a command acts with a script's rights it reads the file that the variable names, and fails if that is another cluster's. Slurm's commands do too. Using that cluster instead would have sent a script's `rm` there, where the manual had promised its own.
-`run` in a script now tells its command which file was its own, as it does elsewhere.
+The first form of this [drained a pipe](scripts-command-drains-a-pipe-for-its-key.md), [refused the submitter's own file](scripts-run-refuses-its-submitters-own-file.md) and [missed an unreadable one](script-ignores-an-unreadable-cluster-flag.md).
 
 **Test.** `jobs::script_output::a_script_that_names_another_cluster_changes_nothing_in_its_own`, which fails without the fix.
 

@@ -8,6 +8,6 @@
 
 **Test.** `restores::a_series_keeps_the_file_of_a_backup_that_stays_though_another_of_its_name_goes`, which fails without the fix.
 
-**Cost.** Names are six digits longer.
+**Cost.** Names are six digits longer, so a series' own name must be shorter than about 210 bytes, where 215 worked.
 
 **Found by.** An independent test of the operator's tools.

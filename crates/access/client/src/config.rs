@@ -18,6 +18,8 @@ pub const CLUSTER_VARIABLE: &str = "PACTFS_CLUSTER";
 pub const TRANSACTION_VARIABLE: &str = "PACTFS_TXN";
 /// The environment variable that names the socket by which a batch script's commands reach its worker.
 pub const SCRIPT_VARIABLE: &str = "PACTFS_SCRIPT";
+/// The environment variable that holds what [`CLUSTER_VARIABLE`] was when a batch script began.
+pub const SCRIPT_CLUSTER_VARIABLE: &str = "PACTFS_SCRIPT_CLUSTER";
 
 /// The environment variable that names the [`ClientConfig`] file of a shared transaction's owner. In a task it is empty.
 pub const TRANSACTION_CLUSTER_VARIABLE: &str = "PACTFS_TXN_CLUSTER";
@@ -31,7 +33,10 @@ const LOCAL_READS_VARIABLE: &str = "PACTFS_LOCAL_READS";
 pub fn check_joinable(named: Option<&Path>) -> Result<()> {
     let inherited = std::env::var_os(CLUSTER_VARIABLE).filter(|file| !file.is_empty());
     let Some(named) = named.or(inherited.as_deref().map(Path::new)) else { return Ok(()) };
-    let own = std::env::var_os(TRANSACTION_CLUSTER_VARIABLE).or(inherited.clone()).unwrap_or_default();
+    let own = match std::env::var_os(TRANSACTION_CLUSTER_VARIABLE) {
+        Some(own) => own,
+        None => crate::check_script_names_no_other_cluster().map(|()| inherited.clone().unwrap_or_default())?,
+    };
     if named == own || fs::read(&own).is_ok_and(|own| fs::read(named).is_ok_and(|named| named == own)) {
         return Ok(());
     }

@@ -79,8 +79,8 @@ pub use api::reader::Reader;
 pub use api::tracked::{EarlierRound, Shown, TrackedSnapshot};
 pub use api::transaction::{Commands, Transaction};
 pub use config::{
-    CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE,
-    check_joinable,
+    CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_CLUSTER_VARIABLE, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE,
+    TRANSACTION_VARIABLE, check_joinable,
 };
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;

@@ -45,8 +45,9 @@ fn main() -> ExitCode {
     if let Some(code) = commands::slurm::run_if_called() {
         return code.into();
     }
-    let Arguments { command, context } = Arguments::of_this_process();
-    command.run(&context).map_or_else(complain, |()| 0).into()
+    let arguments = Arguments::of_this_process();
+    let done = arguments.check_typed_cluster().and_then(|()| arguments.command.run(&arguments.context));
+    done.map_or_else(complain, |()| 0).into()
 }
 
 fn complain(error: anyhow::Error) -> u8 {

@@ -40,9 +40,11 @@ fn inherited() -> Result<Option<(String, Warrant)>> {
 
 /// Call this before acting with a script's own rights. It refuses if [`CLUSTER_VARIABLE`] is seen to name another cluster.
 pub fn check_script_names_no_other_cluster() -> Result<()> {
-    let named = std::env::var_os(CLUSTER_VARIABLE).and_then(|file| ClientConfig::load(file).ok());
-    match (named, inherited()) {
-        (Some(named), Ok(Some((own, _)))) if named.credentials.cluster_id() != own => Err(Error::invalid(format!(
+    let Ok(Some((own, _))) = inherited() else { return Ok(()) };
+    // Reading a pipe would take its bytes from their reader.
+    let file = std::env::var_os(CLUSTER_VARIABLE).filter(|file| std::path::Path::new(file).is_file());
+    match file.map(ClientConfig::load) {
+        Some(Ok(named)) if named.credentials.cluster_id() != own => Err(Error::invalid(format!(
             "{CLUSTER_VARIABLE} names another cluster than this script's; unset it to act on the script's, \
              or unset {SCRIPT_VARIABLE} to act on that one"
         ))),

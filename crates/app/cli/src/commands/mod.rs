@@ -45,6 +45,7 @@ mod why;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use clap::parser::ValueSource;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use self::file::{FileArguments, FileCommand};
@@ -79,6 +80,21 @@ impl Arguments {
             Some(Ok(FileArguments { command, context })) => Self { command: Command::File(command), context },
             _ => Self::parse(),
         }
+    }
+
+    /// A script's commands need no file, so they take one that they cannot read for their submitter's. That will not do for
+    /// another name that `--cluster` gives.
+    pub fn check_typed_cluster(&self) -> Result<()> {
+        let submitted = std::env::var_os(pactfs_client::SCRIPT_CLUSTER_VARIABLE);
+        let is_typed = |given: clap::ArgMatches| given.value_source("cluster") == Some(ValueSource::CommandLine);
+        if let Some((named, submitted)) = self.context.cluster.as_ref().zip(submitted)
+            && *named != submitted
+            && let Err(why) = rustix::fs::access(named, rustix::fs::Access::READ_OK)
+            && Self::command().try_get_matches().is_ok_and(is_typed)
+        {
+            anyhow::bail!("cannot read {}: {why}", named.display());
+        }
+        Ok(())
     }
 }
 

@@ -119,13 +119,11 @@ impl RunArgs {
 
     fn run_in_script(&self, link: RunLink, mut stdin: Stdin, failed: fn(ExitStatus) -> anyhow::Error) -> Result<()> {
         pactfs_client::check_script_names_no_other_cluster()?;
-        let own_cluster = std::env::var_os(CLUSTER_VARIABLE).unwrap_or_default();
         block_on(if self.mount { Threads::Many } else { Threads::One }, async {
             let (mut transactions, mut conflicts) = (link.transactions().await?, 0);
             loop {
                 let (socket, mut command) = (transactions.begin().await?, self.command());
                 command.stdin(stdin.start().context(REPLAY_FAILED)?).env(TRANSACTION_VARIABLE, &socket);
-                command.env(TRANSACTION_CLUSTER_VARIABLE, &own_cluster);
                 let (mut running, mounted) = self.spawn(command, Files::join(&socket), &socket).await?;
                 let status = Mounted::finish(mounted, running.wait().await?).await?;
                 if !status.success() {

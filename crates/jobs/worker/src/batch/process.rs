@@ -9,7 +9,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use pactfs_client::{Client, RUN_VARIABLE, SCRIPT_VARIABLE, TROUBLE_VARIABLE, run_fence};
+use pactfs_client::{
+    CLUSTER_VARIABLE, Client, RUN_VARIABLE, SCRIPT_CLUSTER_VARIABLE, SCRIPT_VARIABLE, TROUBLE_VARIABLE, run_fence,
+};
 use pactfs_host::Host;
 use pactfs_job_api::scripts::{
     KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict,
@@ -203,8 +205,10 @@ impl PreparedRun {
             }
         }
         let path = work_directory.path_for_script(all.iter().rfind(|(name, _)| name == "PATH").map(|it| &*it.1));
+        let cluster = all.iter().rfind(|(name, _)| name == CLUSTER_VARIABLE).map(|it| it.1.clone());
         let mut set = |name: &str, value: OsString| all.push((name.into(), value));
         set("PATH", path);
+        set(SCRIPT_CLUSTER_VARIABLE, cluster.unwrap_or_default());
         set(SCRIPT_VARIABLE, self.socket.path.clone().into());
         set(RUN_VARIABLE, self.fence.clone().into());
         set(TROUBLE_VARIABLE, self.trouble.reports.clone().into());
