@@ -286,6 +286,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [filled-holes-make-false-conflict](filled-holes-make-false-conflict.md) | In a very sparse file, a transaction could lose a conflict to a write far away |
 | [final-slash-gives-another-draft](final-slash-gives-another-draft.md) | `/x/` and `/x` had different drafts |
 | [finalize-leaves-disks-unmarked](finalize-leaves-disks-unmarked.md) | Finalizing did not mark the folders of a datanode with several disks |
+| [finalize-passes-a-disk-that-cannot-be-marked](finalize-passes-a-disk-that-cannot-be-marked.md) | Finalizing passes over a disk that cannot be marked (open) |
 | [finalize-passes-a-silent-old-worker](finalize-passes-a-silent-old-worker.md) | `upgrade finalize` passes over an old worker that is silent for a moment (open) |
 | [finalizer-that-calls-exit-publishes](finalizer-that-calls-exit-publishes.md) | A finalizer that called a file's `__exit__` published half of it |
 | [first-appends-conflict](first-appends-conflict.md) | Two appends to a missing file conflicted |
