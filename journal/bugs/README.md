@@ -942,7 +942,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
 | [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
 | [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reached the transaction's limit early |
-| [spark-cached-query-misses-an-insert](spark-cached-query-misses-an-insert.md) | A cached Spark query misses a confirmed insert |
+| [spark-cached-query-misses-an-insert](spark-cached-query-misses-an-insert.md) | A cached Spark query misses a confirmed insert (open) |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-cannot-write-a-hive-text-table](spark-cannot-write-a-hive-text-table.md) | Spark could not write a Hive table of text |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
@@ -951,9 +951,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-filtered-query-sees-half-an-insert](spark-filtered-query-sees-half-an-insert.md) | A Spark query with a filter on a partition saw half of an INSERT |
-| [spark-insert-fails-after-its-commit](spark-insert-fails-after-its-commit.md) | A Spark insert commits and then fails, beside a dead driver's notice |
+| [spark-insert-fails-after-its-commit](spark-insert-fails-after-its-commit.md) | A Spark insert commits and then fails, beside a dead driver's notice (open) |
 | [spark-insert-waits-for-its-own-notice](spark-insert-waits-for-its-own-notice.md) | Spark's insert of a new partition waited a minute for its own notice |
-| [spark-inserts-wait-for-each-other](spark-inserts-wait-for-each-other.md) | Two Spark drivers that have cached a table wait for each other |
+| [spark-inserts-wait-for-each-other](spark-inserts-wait-for-each-other.md) | Two Spark drivers that have cached a table wait for each other (open) |
 | [spark-multi-insert-leaves-no-notice](spark-multi-insert-leaves-no-notice.md) | A Spark statement of several inserts left no notice |
 | [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age (open) |
 | [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |

@@ -1,11 +1,13 @@
-# A Spark insert commits and then fails, beside a dead driver's notice
+# A Spark insert commits and then fails, beside a dead driver's notice (open)
 
 **Showed.** With a filtered query of the table cached, and a notice that no driver would remove, an insert committed and failed a minute later without saying so. A retry would double its rows. Seen once. The jar of `0efe7ad2` passes.
 
 **Cause.** By reading, Spark plans the cached query anew after the commit, and [the wait of filtered queries](spark-filtered-query-sees-half-an-insert.md) fails there.
 
-**Fix.** [A cached query lists its table only when it runs](spark-cached-query-misses-an-insert.md), so its reader waits, and the writer does not.
+**Fix.** None has been tried.
 
-**Test.** `test_an_insert_succeeds_beside_a_dead_drivers_notice`, in `test_caches.py`.
+A later listing was [tried, and undone](spark-cached-query-misses-an-insert.md).
+
+**Test.** `test_an_insert_that_has_committed_says_so_beside_a_dead_drivers_notice`, in `slow_caches.py`, is expected to fail.
 
 **Found by.** An independent test of the last fixes to Spark.

@@ -21,7 +21,6 @@ public final class Extensions implements SparkSessionExtensionsProvider {
     public Seq<SparkPlan> apply(LogicalPlan plan) {
       List<SparkPlan> planned = List.of();
       if (plan instanceof ReturnAnswer) {
-        Listings.awaitTablesOfEmptyCaches(plan);
         LogicalPlan listed = Listings.listCatalogTables(plan);
         Listings.settle(listed);
         planned = listed == plan ? planned : List.of(planLater(listed));

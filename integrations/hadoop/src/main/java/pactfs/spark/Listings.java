@@ -9,7 +9,6 @@ import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrengt
 import org.apache.commons.collections4.map.ReferenceIdentityMap;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
 import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -47,30 +46,15 @@ final class Listings {
     return replaceCatalogIndexes(plan, index -> index.filterPartitions(List$.MODULE$.empty()));
   }
 
-  /** A query that is to fill a cache waits here if it can, since it holds the cache's lock while it lists. */
-  static void awaitTablesOfEmptyCaches(LogicalPlan plan) {
-    for (LogicalPlan leaf : CollectionConverters.asJava(plan.collectLeaves())) {
-      if (leaf instanceof InMemoryRelation cache && !LateIndex.isPlanningForCache() && !cache.cacheBuilder().isCachedColumnBuffersLoaded()) {
-        for (LogicalPlan source : CollectionConverters.asJava(cache.cacheBuilder().logicalPlan().collectLeaves())) {
-          if (indexOf(source) instanceof CatalogFileIndex index && isMounted(index)) {
-            MountedPath.of(index.rootPaths().head()).ifPresent(table -> NewPartitions.await(table, false));
-          }
-        }
-      }
-    }
-  }
-
   private static LogicalPlan replaceCatalogIndexes(LogicalPlan plan, Function<SettledCatalogIndex, FileIndex> replace) {
     return plan.transformUp(PartialFunction.<LogicalPlan, LogicalPlan>fromFunction(node -> {
       if (node instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files
           && files.location() instanceof CatalogFileIndex index && isMounted(index)) {
-        boolean isForCache = LateIndex.isPlanningForCache();
-        SettledCatalogIndex settled = new SettledCatalogIndex(files.sparkSession(), index, isForCache);
+        SettledCatalogIndex settled = index instanceof SettledCatalogIndex it ? it : new SettledCatalogIndex(files.sparkSession(), index);
         // Spark keeps the old node if the new one equals it, and any two indexes of one table are equal.
         @SuppressWarnings("unchecked")
         Map<String, String> marked = files.options().$plus(Tuple2.apply("pactfs.settled", "true"));
-        FileIndex chosen = isForCache ? new LateIndex(settled) : replace.apply(settled);
-        HadoopFsRelation listed = files.copy(chosen, files.partitionSchema(),
+        HadoopFsRelation listed = files.copy(replace.apply(settled), files.partitionSchema(),
             files.dataSchema(), files.bucketSpec(), files.fileFormat(), marked, files.sparkSession());
         return table.copy(listed, table.output(), table.catalogTable(), table.isStreaming(), table.stream());
       }

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
@@ -38,19 +36,13 @@ record NewPartitions(SparkSession session, CatalogTable table) {
 
   /** Set while this thread writes a table that is to take another's place in the catalog. */
   private static final ThreadLocal<String> HELD_NOTICE = new ThreadLocal<>();
-  /**
-   * This driver's writers clear its cached queries before they remove their notices, and so wait for a reader that is
-   * filling one. That reader must not wait for them in turn. These are the notices of overwrites...
-   */
-  private static final Set<String> REPLACING = ConcurrentHashMap.newKeySet();
-  /** ...and these of inserts, each with whether the catalog has its partitions yet. */
-  private static final ConcurrentHashMap<String, BooleanSupplier> ADDING = new ConcurrentHashMap<>();
+  /** Set while this thread tells the catalog of its own commit's partitions. */
+  private static final ThreadLocal<String> ADDING_NOTICE = new ThreadLocal<>();
 
   /** Has the commit within {@code replacing} leave a notice in {@code table}, and removes that if all of it succeeds. */
   static void holdNoticeDuring(MountedPath table, Configuration settings, Runnable replacing) {
     String notice = NOTICE_PREFIX + UUID.randomUUID();
     HELD_NOTICE.set(notice);
-    REPLACING.add(notice);
     try {
       replacing.run();
     } catch (Exception error) {
@@ -61,7 +53,6 @@ record NewPartitions(SparkSession session, CatalogTable table) {
       throw error;
     } finally {
       HELD_NOTICE.remove();
-      REPLACING.remove(notice);
     }
     try {
       removeNotice(table.resolve(notice), settings);
@@ -104,14 +95,14 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   }
 
   void add(List<String> folders, String notice) {
-    ADDING.put(notice, () -> missingOf(folders).isEmpty());
+    ADDING_NOTICE.set(notice);
     try {
       addMissing(folders);
     } catch (Exception beaten) {
       // A metastore may refuse to add one partition twice at once.
       addMissing(folders);
     } finally {
-      ADDING.remove(notice);
+      ADDING_NOTICE.remove();
     }
   }
 
@@ -121,13 +112,12 @@ record NewPartitions(SparkSession session, CatalogTable table) {
   }
 
   /** Returns once the catalog has the partitions of all that has committed to the table so far. */
-  static void await(MountedPath table, boolean isFillingCache) {
+  static void await(MountedPath table) {
     long began = System.nanoTime();
     for (String notice : noticesIn(table.local())) {
-      while (isStillThere(table.resolve(notice)) && !ADDING.getOrDefault(notice, () -> false).getAsBoolean()) {
-        if (isFillingCache && REPLACING.contains(notice)) {
-          throw new IllegalStateException(table.local() + " was overwritten while it was being listed; read it again");
-        }
+      // Spark plans cached queries anew after a write, on the writer's thread.
+      boolean isOwn = notice.equals(HELD_NOTICE.get()) || notice.equals(ADDING_NOTICE.get());
+      while (!isOwn && isStillThere(table.resolve(notice))) {
         if (System.nanoTime() - began > WAIT_MAX.toNanos()) {
           throw new IllegalStateException("the catalog may lack partitions that a job has committed. If its driver has"
               + " ended, run REPAIR TABLE, and then remove " + table.resolve(notice).local());

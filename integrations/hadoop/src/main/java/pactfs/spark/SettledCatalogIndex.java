@@ -9,12 +9,10 @@ import scala.collection.immutable.Seq;
 /** A catalog's index that gives the files of one moment, whichever of its partitions a query asks for. */
 final class SettledCatalogIndex extends CatalogFileIndex {
   private final CatalogFileIndex catalog;
-  private final boolean isForCache;
 
-  SettledCatalogIndex(SparkSession session, CatalogFileIndex catalog, boolean isForCache) {
+  SettledCatalogIndex(SparkSession session, CatalogFileIndex catalog) {
     super(session, catalog.table(), catalog.sizeInBytes());
-    this.catalog = catalog instanceof SettledCatalogIndex it ? it.catalog : catalog;
-    this.isForCache = isForCache;
+    this.catalog = catalog;
   }
 
   /** The catalog is asked again after the files have been listed, since a commit may have come in between. */
@@ -23,7 +21,7 @@ final class SettledCatalogIndex extends CatalogFileIndex {
     InMemoryFileIndex index = catalog.filterPartitions(filters);
     for (int tries = 0; tries < Listings.TRIES_MAX; tries++) {
       Listings.settle(index);
-      MountedPath.of(rootPaths().head()).ifPresent(table -> NewPartitions.await(table, isForCache));
+      MountedPath.of(rootPaths().head()).ifPresent(NewPartitions::await);
       InMemoryFileIndex again = catalog.filterPartitions(filters);
       if (again.rootPaths().toSet().equals(index.rootPaths().toSet())) {
         return index;
