@@ -58,7 +58,12 @@ impl Spill {
     }
 
     pub async fn add(&mut self, layer: &Layer) -> Result<()> {
-        let (local, patches) = (self.local.clone(), layer.patches_in(&(0..u64::MAX)));
+        let patches = layer.patches_in(&(0..u64::MAX));
+        // A file that is written afresh gets a new spill, which has lost nothing.
+        if matches!(patches.first(), Some((0, Patch::Zeros(u64::MAX)))) && !self.has_data.is_empty() {
+            *self = Self::new().await?;
+        }
+        let local = self.local.clone();
         for (offset, patch) in &patches {
             self.has_data.insert(*offset..offset + patch.len(), matches!(patch, Patch::Data(_)));
         }
@@ -127,5 +132,11 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(spill.patches_in(&(0..4)).await.err(), Some(FuseError::IO));
         }
+
+        layer.truncate(0);
+        layer.write(0, "anew".into());
+        layer.close_tail();
+        spill.add(&layer).await.unwrap();
+        assert!(matches!(&spill.patches_in(&(0..4)).await.unwrap()[..], [(0, Patch::Data(data))] if data == "anew"));
     }
 }
