@@ -228,6 +228,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
 | [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
+| [emptied-scratch-file-stays-unreadable](emptied-scratch-file-stays-unreadable.md) | A removed, open file stays unreadable after it has been written afresh |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [empty-s3-folder-is-refused](empty-s3-folder-is-refused.md) | An empty folder in S3 was refused as occupied |
@@ -813,6 +814,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
+| [run-hangs-if-its-parent-blocks-sigchld](run-hangs-if-its-parent-blocks-sigchld.md) | `pactfs run` hangs if its parent blocks `SIGCHLD` |
 | [run-hangs-if-its-parent-ignores-sigchld](run-hangs-if-its-parent-ignores-sigchld.md) | `pactfs run` can hang if its parent ignores `SIGCHLD` |
 | [run-ignores-cluster-flag](run-ignores-cluster-flag.md) | Under `run`, a command ignored the cluster and user that it was given |
 | [run-joins-job-with-old-input](run-joins-job-with-old-input.md) | `job run` joined a running job whose input had since been corrected |

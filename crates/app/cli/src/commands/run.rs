@@ -230,8 +230,9 @@ impl RunArgs {
         txn: Files,
         socket: &Path,
     ) -> Result<(RunningCommand, Option<Mounted>)> {
-        // Our parent may have left this signal ignored, and then the kernel would discard the command's status.
+        // Our parent may have left this signal ignored or blocked, and then we would not hear of the command's end.
         drop(signal(SignalKind::child())?);
+        nix::sys::signal::SigSet::from(nix::sys::signal::SIGCHLD).thread_unblock()?;
         let (mut mounted, mut real_dir) = (None, None);
         let real_site = self.task_site.as_deref().and_then(|site| site.canonicalize().ok());
         if let Some(mut dir) = inherited_mount(socket).filter(|_| self.mount) {

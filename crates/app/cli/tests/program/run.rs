@@ -190,3 +190,8 @@ fn it_stops_ignoring_its_childrens_ends_before_it_starts_its_command() {
     let ignored = u64::from_str_radix(status.split_whitespace().nth(1).unwrap(), 16).unwrap();
     assert_eq!(ignored >> (rustix::process::Signal::CHILD.as_raw() - 1) & 1, 0);
 }
+
+#[test]
+fn it_hears_of_its_commands_end_though_its_parent_has_blocked_that_signal() {
+    Cluster::new().sh("timeout -s KILL 100 env --block-signal=CHLD pactfs run -- sleep 0.3");
+}
