@@ -169,6 +169,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [copy-from-snapshots-mixes-two-snapshots](copy-from-snapshots-mixes-two-snapshots.md) | A copy from `.snapshots` mixed two snapshots |
 | [copy-of-busy-file-starves](copy-of-busy-file-starves.md) | A copy of a file that was being appended to took thirty times as long as before |
 | [copy-under-a-lost-lock-still-commits](copy-under-a-lost-lock-still-commits.md) | `cat` and `cp` still commit for a program that has lost its lock |
+| [corrected-line-loses-its-stderr](corrected-line-loses-its-stderr.md) | A corrected line of `job logs` loses its stderr for good (open) |
 | [count-on-lost-snapshot-panics](count-on-lost-snapshot-panics.md) | Counting a file's links could stop a namenode that had just been deposed |
 | [cp-copies-link-not-file](cp-copies-link-not-file.md) | `cp` of a symbolic link made another link, and no copy |
 | [cp-ignores-folders-copies](cp-ignores-folders-copies.md) | `cp` ignored the number of copies of the folder that it copied into |
@@ -216,6 +217,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drain-passes-open-transactions-last-copies](drain-passes-open-transactions-last-copies.md) | A dead datanode was called drained though it had the last copies of an open transaction's blocks |
 | [drain-passes-written-off-datanode](drain-passes-written-off-datanode.md) | `drain` called a dead datanode drained though it had the last copies |
 | [drain-stalls-on-a-snapshot](drain-stalls-on-a-snapshot.md) | A drain stalled on a file that only a snapshot held, and did not name it |
+| [drained-datanode-stops-shedding](drained-datanode-stops-shedding.md) | A drained datanode that still runs stops shedding (open) |
 | [drained-datanode-takes-machines-rack](drained-datanode-takes-machines-rack.md) | A machine left its rack when the only datanode that named it was drained |
 | [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
@@ -438,6 +440,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [large-appends-side-by-side-are-torn](large-appends-side-by-side-are-torn.md) | Large appends side by side were torn |
 | [large-block-never-repaired-from-slow-source](large-block-never-repaired-from-slow-source.md) | A block that took over 10 s to fetch was never repaired |
 | [large-block-never-stored-on-slow-link](large-block-never-stored-on-slow-link.md) | A block that took over 10 s to send was never stored |
+| [large-datanode-lets-snapshots-fill-the-disks](large-datanode-lets-snapshots-fill-the-disks.md) | One large datanode lifts the bound on a user's snapshots (open) |
 | [large-job-fails-after-its-last-map](large-job-fails-after-its-last-map.md) | A very large job failed for good after its last map |
 | [large-put-from-pipe-is-not-retried](large-put-from-pipe-is-not-retried.md) | A large `put` from a pipe was not run again after a conflict |
 | [large-put-from-pipe-starves](large-put-from-pipe-starves.md) | A large `put` from a pipe starved beside a busy rival |
@@ -489,6 +492,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lockf-beside-a-flock-undoes-a-commands-write](lockf-beside-a-flock-undoes-a-commands-write.md) | An `fcntl` lock reloaded a file beneath an exclusive `flock` |
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none (open) |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
+| [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` (open) |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
 | [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
@@ -781,6 +785,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-dependent-enters-closed-queue](resumed-dependent-enters-closed-queue.md) | A resumed dependent entered a closed queue |
 | [resumed-halved-restore-gives-wrong-times](resumed-halved-restore-gives-wrong-times.md) | A restore that was resumed within a split round gave wrong times |
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
+| [resumed-job-is-stale-by-its-own-chmod](resumed-job-is-stale-by-its-own-chmod.md) | A resumed job is stale by its own `chmod` (open) |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [resumed-restore-takes-the-newest-point](resumed-restore-takes-the-newest-point.md) | A restore of a named point that was run again without it restored the newest |
