@@ -129,6 +129,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [chmod-stops-open-descriptor](chmod-stops-open-descriptor.md) | A mode that is closed after `open` stops reads by the open descriptor |
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
+| [clock-set-back-prolongs-users-snapshots](clock-set-back-prolongs-users-snapshots.md) | A clock that is put right prolongs users' snapshots (open) |
 | [close-beneath-an-open-writer-saves-half](close-beneath-an-open-writer-saves-half.md) | A `close` beneath an open writer saves half a file (open) |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
