@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-const CHUNK_BYTES: usize = 256 << 10;
+const SUMMED_BYTES: usize = 256 << 10;
 
 pub struct Tape {
     file: File,
@@ -25,17 +25,17 @@ impl Tape {
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.tail.extend_from_slice(bytes);
-        while let Some(chunk) = self.tail.get(..CHUNK_BYTES) {
+        while let Some(chunk) = self.tail.get(..SUMMED_BYTES) {
             self.file.write_all_at(chunk, offset_of(self.checksums.len()))?;
             self.checksums.push(blake3::hash(chunk));
-            self.tail.drain(..CHUNK_BYTES);
+            self.tail.drain(..SUMMED_BYTES);
         }
         Ok(())
     }
 
     /// It stops at the end of a chunk. The `offset` must be within what has been appended.
     pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let number = (offset / CHUNK_BYTES as u64) as usize;
+        let number = (offset / SUMMED_BYTES as u64) as usize;
         let rest = &self.chunk(number)?[(offset - offset_of(number)) as usize..];
         let bytes = rest.len().min(buffer.len());
         buffer[..bytes].copy_from_slice(&rest[..bytes]);
@@ -47,7 +47,7 @@ impl Tape {
         let chunk = match self.checked.take() {
             Some((last, chunk)) if last == number => chunk,
             _ => {
-                let mut chunk = vec![0; CHUNK_BYTES];
+                let mut chunk = vec![0; SUMMED_BYTES];
                 self.file.read_exact_at(&mut chunk, offset_of(number))?;
                 if blake3::hash(&chunk) != *checksum {
                     return Err(io::Error::other("its recording in $TMPDIR is damaged"));
@@ -60,7 +60,7 @@ impl Tape {
 }
 
 fn offset_of(chunk: usize) -> u64 {
-    chunk as u64 * CHUNK_BYTES as u64
+    chunk as u64 * SUMMED_BYTES as u64
 }
 
 #[cfg(test)]
