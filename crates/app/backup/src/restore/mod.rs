@@ -85,9 +85,10 @@ async fn restore_noting(
         blake3::hash(plan.as_bytes()).to_string()
     };
     let note = Note::parse(&client.read_note(&draft_folder(to)?).await.or_else(unless_absent)?);
-    let mut begun = note.and_then(|it| it.point.filter(|&point| named.is_none() && it.plan == plan(point)));
+    let begun = note.and_then(|it| it.point.filter(|&point| named.is_none() && it.plan == plan(point)));
     if let Some(point) = begun {
-        begun = target.catalog().await?.points.contains(&point).then_some(point);
+        let is_there = target.catalog().await?.points.contains(&point);
+        ensure!(is_there, "an unfinished run took point {point}, which has been pruned; give --point to begin again");
     }
     let point = &target.point(named.or(begun)).await?;
     if begun.is_some() {

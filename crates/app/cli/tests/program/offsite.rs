@@ -144,7 +144,7 @@ fn an_unfinished_restore_keeps_a_point_that_was_named_until_another_is() {
         cluster.json("backup create vault")["point"].as_str().unwrap().to_owned()
     });
     cluster.sh("pactfs mkdir /back; pactfs quota set --folder /back --bytes 1");
-    for to in ["resumed", "renamed"] {
+    for to in ["resumed", "renamed", "pruned"] {
         cluster.try_sh(&format!("pactfs backup restore vault --point {good} /d /back/{to}")).failed(1, "draft stays");
     }
     cluster.sh(&format!(
@@ -152,6 +152,8 @@ fn an_unfinished_restore_keeps_a_point_that_was_named_until_another_is() {
         pactfs backup restore vault /d /back/resumed; pactfs backup restore vault --point {bad} /d /back/renamed"
     ));
     assert_eq!(cluster.sh("pactfs cat /back/resumed/f; pactfs cat /back/renamed/f"), "goodbad");
+    cluster.sh("pactfs backup prune vault --keep 1");
+    cluster.try_sh("pactfs backup restore vault /d /back/pruned").failed(1, "has been pruned");
 }
 
 #[test]
