@@ -199,11 +199,11 @@ async fn prune(
 
     let is_older = |name: &str| is_of_series(name) && *name < *newest.name;
     let is_ours = |file: &str| open(&folder.join(file)).is_ok_and(|(_, it)| it.filesystem == newest.filesystem);
+    let stays_listed =
+        |meant: &str| listed.iter().any(|(name, it)| *name == meant && !doomed.contains(&(name, &it.name)));
     let goes = |file: &str| match meant_name(file) {
-        Some(name) => is_older(name),
-        None if listed.iter().any(|(name, _)| *name == file) => {
-            listed.iter().all(|(name, it)| *name != file || doomed.contains(&(name, &it.name)))
-        }
+        Some(name) => is_older(name) && !stays_listed(name),
+        None if listed.iter().any(|(name, _)| *name == file) => !stays_listed(file),
         None => is_older(file) && whole >= keep.get() && is_ours(file),
     };
     // Files first, so that none is left whose blocks are not kept.

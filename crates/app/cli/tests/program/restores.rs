@@ -165,7 +165,17 @@ fn a_backup_whose_partial_file_was_removed_takes_no_place_in_its_series() {
     assert_eq!(code, Some(3));
 }
 
-/// The library stops the command at its second sync, just before it asks for the backup to be listed.
+/// A run for the series `daily` that has stopped at its second sync, just before it asks for its backup to be listed.
+fn held_backup(cluster: &Cluster, timeout: &str) -> std::process::Child {
+    cluster.sh("mkdir -p daily; cc -shared -fPIC -include signal.h -include unistd.h -o hold.so -x c - <<< \
+        'int fsync(int file) { static int calls; if (++calls == 2) raise(SIGSTOP); return fdatasync(file); }'");
+    let mut held = cluster.command(["--timeout", timeout, "admin", "backup", "daily", "--keep", "3"]);
+    let held = held.env("LD_PRELOAD", cluster.scratch().join("hold.so")).spawn().unwrap();
+    let stat = format!("/proc/{}/stat", held.id());
+    eventually("it has stopped", || std::fs::read_to_string(&stat).unwrap().contains(") T "));
+    held
+}
+
 #[test]
 fn a_backup_that_is_not_told_whether_it_is_listed_takes_no_place_in_its_series() {
     let cluster = Cluster::new();
@@ -174,14 +184,9 @@ fn a_backup_that_is_not_told_whether_it_is_listed_takes_no_place_in_its_series()
         cluster.sh(&format!("mv daily/{name} safe"));
         name + "\n"
     };
-    cluster.sh("mkdir daily safe; cc -shared -fPIC -include signal.h -include unistd.h -o hold.so -x c - <<< \
-        'int fsync(int file) { static int calls; if (++calls == 2) raise(SIGSTOP); return fdatasync(file); }'");
+    cluster.sh("mkdir daily safe");
     let first = add();
-    let mut held = cluster.command("--timeout 10s admin backup daily --keep 3".split(' '));
-    let mut held = held.env("LD_PRELOAD", cluster.scratch().join("hold.so")).spawn().unwrap();
-    eventually("it has stopped", || {
-        std::fs::read_to_string(format!("/proc/{}/stat", held.id())).unwrap().contains(") T ")
-    });
+    let mut held = held_backup(&cluster, "10s");
     let coordinator = cluster.json("status")["coordinator"].take();
     let others = Vec::from_iter(["nn1", "nn2", "nn3"].into_iter().filter(|name| coordinator != *name));
     others.iter().for_each(|name| cluster.pause(name).unwrap());
@@ -191,6 +196,20 @@ fn a_backup_that_is_not_told_whether_it_is_listed_takes_no_place_in_its_series()
     cluster.sh("pactfs admin wait-safe");
     let kept = [first, add(), add()].concat();
     assert_eq!(cluster.sh("pactfs admin backup list | cut -d' ' -f1"), kept);
+}
+
+/// The unfinished one is listed at a later position than that of the run which prunes.
+#[test]
+fn a_series_keeps_the_mark_of_an_unfinished_backup_for_as_long_as_that_is_listed() {
+    let cluster = Cluster::new();
+    let mark = "daily/daily-2020-01-01T00:00:00.000Z.partial-abc";
+    let mut held = held_backup(&cluster, "2m");
+    cluster
+        .sh(&format!("pactfs mkdir /later; touch {mark}; pactfs admin backup --name daily-2020-01-01T00:00:00.000Z x"));
+    cluster.sh(&format!("kill -CONT {}", held.id()));
+    assert!(held.wait().unwrap().success());
+    let is_listed = cluster.sh("pactfs admin backup list").contains("daily-2020");
+    assert_eq!(cluster.scratch().join(mark).exists(), is_listed);
 }
 
 #[test]
