@@ -614,6 +614,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
+| [overlapping-backup-clears-an-unanswered-ones-mark](overlapping-backup-clears-an-unanswered-ones-mark.md) | A backup of the metadata removes the mark of an overlapping one that failed, which then frees a real one |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
 | [own-appender-gives-an-opener-a-stale-descriptor](own-appender-gives-an-opener-a-stale-descriptor.md) | A program that opens a file and writes at once gets `ESTALE`, if its own mount and another append (open) |
 | [own-chmod-hides-a-refusal-in-a-snapshot](own-chmod-hides-a-refusal-in-a-snapshot.md) | A job's own `chmod` hides a refusal that it met in a snapshot |
@@ -789,6 +790,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-job-is-stale-by-its-own-chmod](resumed-job-is-stale-by-its-own-chmod.md) | A resumed job is stale by its own `chmod` (open) |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
+| [resumed-restore-of-a-pruned-point-takes-the-newest](resumed-restore-of-a-pruned-point-takes-the-newest.md) | A restore that is run again after its point was pruned takes the newest |
 | [resumed-restore-takes-the-newest-point](resumed-restore-takes-the-newest-point.md) | A restore of a named point that was run again without it restored the newest |
 | [retire-loses-a-commit-in-silence](retire-loses-a-commit-in-silence.md) | `node retire` could lose a confirmed commit if one namenode was on an older disk |
 | [retired-job-taken-for-running](retired-job-taken-for-running.md) | A job that was retired while its name was being looked up was joined as if it still ran |
@@ -852,6 +854,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
 | [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began (open) |
+| [script-ignores-a-cluster-flag-that-is-no-client-file](script-ignores-a-cluster-flag-that-is-no-client-file.md) | In a script, a `--cluster` that is a pipe, a folder or an empty file can be ignored |
 | [script-ignores-an-unreadable-cluster-flag](script-ignores-an-unreadable-cluster-flag.md) | In a script, a `--cluster` that cannot be read can be ignored |
 | [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |

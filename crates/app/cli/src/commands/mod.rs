@@ -89,10 +89,14 @@ impl Arguments {
         let is_typed = |given: clap::ArgMatches| given.value_source("cluster") == Some(ValueSource::CommandLine);
         if let Some((named, submitted)) = self.context.cluster.as_ref().zip(submitted)
             && *named != submitted
-            && let Err(why) = rustix::fs::access(named, rustix::fs::Access::READ_OK)
+            && std::env::var_os(pactfs_client::CLUSTER_VARIABLE).is_some_and(|inherited| *named == inherited)
+            && !(named.is_file() && self.context.config().is_ok())
             && Self::command().try_get_matches().is_ok_and(is_typed)
         {
-            anyhow::bail!("cannot read {}: {why}", named.display());
+            anyhow::bail!(
+                "cannot read {} as a client.toml; leave out --cluster to act on this script's",
+                named.display()
+            );
         }
         Ok(())
     }

@@ -378,12 +378,13 @@ fn a_script_that_names_another_cluster_changes_nothing_in_its_own() {
         scancel $SLURM_JOB_ID; echo $?
         PACTFS_CLUSTER=$LOCAL/ada.toml pactfs run -- pactfs cat /ada/data
         PACTFS_CLUSTER=missing.toml pactfs --cluster missing.toml rm /ada/data; echo $?
+        PACTFS_CLUSTER=$LOCAL pactfs --cluster $LOCAL rm /ada/data; echo $?
         PACTFS_CLUSTER=missing.toml pactfs cat /ada/data
         PACTFS_CLUSTER=$PACTFS_SCRIPT_CLUSTER pactfs --cluster $PACTFS_SCRIPT_CLUSTER cat /ada/data
         echo piped | PACTFS_CLUSTER=/dev/stdin pactfs put - /ada/piped; pactfs() { env -u PACTFS_CLUSTER pactfs $@; }
         pactfs cat /ada/piped; pactfs run -- env PACTFS_CLUSTER=$LOCAL/ada.toml pactfs cat /ada/data";
     check_ends(&rig, &submit(&rig, "-o out -e err", commands), &["JobState=COMPLETED"]);
-    assert_eq!(read(&rig, "out"), "1\n1\n1\n1\nonly\n1\nonly\nonly\npiped\nonly\n", "{}", read(&rig, "err"));
+    assert_eq!(read(&rig, "out"), "1\n1\n1\n1\nonly\n1\n1\nonly\nonly\npiped\nonly\n", "{}", read(&rig, "err"));
     assert_eq!(read(&rig, "err").matches("names another cluster").count(), 4);
 }
 
