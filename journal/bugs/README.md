@@ -623,6 +623,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [own-mounts-write-leaves-version-unchanged](own-mounts-write-leaves-version-unchanged.md) | A write through a transaction's mount left the file's version unchanged until the commit |
 | [own-move-fails-readlink](own-move-fails-readlink.md) | With `--max-age`, `readlink` failed while its own mount moved a folder above the link |
 | [own-move-onto-listed-name-makes-job-stale](own-move-onto-listed-name-makes-job-stale.md) | A job was called stale for moving an older folder to a name that it had listed |
+| [own-overwrite-then-append-fails-readers](own-overwrite-then-append-fails-readers.md) | An append after its own mount's overwrite fails readers that have followed another client's append (open) |
 | [own-write-leaves-version-unchanged](own-write-leaves-version-unchanged.md) | A transaction's own write left the file's version unchanged |
 | [own-write-through-link-makes-job-stale](own-write-through-link-makes-job-stale.md) | A job was called stale for its own write, if it made that through a link |
 | [pandas-2-writes-parquet-to-local-disk](pandas-2-writes-parquet-to-local-disk.md) | With pandas 2, `to_parquet` wrote to the local disk instead of the open file |

@@ -72,6 +72,9 @@ class File:
         for handle in self.handles:
             is_local = handle.mount == writer.mount
             handle.has_missed_rival |= not is_local
+            # These two pass over `own-overwrite-then-append-fails-readers`.
+            handle.has_missed_own |= is_local and handle.has_missed_rival and not writer.appends and not writer.has_missed_rival
+            handle.may_break_off |= is_local and handle.has_missed_own and writer.appends and writer.has_missed_own
             if writer.appends and writer.is_outdated:
                 if is_local and handle.reads:
                     # Only another length displaces it. Compare those once `append-after-overwrite-fails-readers` is fixed.
@@ -124,6 +127,8 @@ class Handle:
     is_locker: bool = False
     # Whether the other mount has changed the file since it was opened.
     has_missed_rival: bool = False
+    # Whether its own mount has then changed it in place, through a descriptor that was opened after that.
+    has_missed_own: bool = False
     # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
     may_break_off: bool = False
 
