@@ -205,7 +205,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [growth-and-winners](reviews/growth-and-winners.md) | Does a mount show only whole appends, and does `job logs` name the attempt that committed? |
 | [fixes-for-0.5.0](reviews/fixes-for-0.5.0.md) | What did independent tests find in 0.4.0 and in its fixes, and what do those cost the night? |
 | [fixes-for-0.6.0](reviews/fixes-for-0.6.0.md) | The same for 0.5.0. |
-| [last-fixes-for-0.7.0](reviews/last-fixes-for-0.7.0.md) | What did the last independent tests find, and which fixes were kept with a new bug? |
+| [mends-for-0.7.0](reviews/mends-for-0.7.0.md) | What did the last independent tests find, and which fixes were kept with a new bug? |
+| [last-fixes-for-0.7.0](reviews/last-fixes-for-0.7.0.md) | The same for the fixes before those. |
 | [fixes-for-0.7.0](reviews/fixes-for-0.7.0.md) | The same for 0.6.0. Which claims that no fix is possible were refuted? |
 | [weaker-promises](reviews/weaker-promises.md) | Has any promise become weaker since 0.4.0, and does each known issue have its test? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |

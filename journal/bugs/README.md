@@ -860,6 +860,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
+| [script-refuses-its-submitters-own-cluster-flag](script-refuses-its-submitters-own-cluster-flag.md) | Under a task account, a script's `--cluster` is refused though it names the submitter's own file (open) |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
@@ -980,6 +981,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
+| [spark-scans-disagree-about-an-insert](spark-scans-disagree-about-an-insert.md) | Two scans of one Spark query disagree about an insert (open) |
 | [spark-table-is-empty-when-an-executors-mount-dies](spark-table-is-empty-when-an-executors-mount-dies.md) | Spark took a table for empty when an executor's mount had died |
 | [spark-test-clears-a-cache-under-its-reader](spark-test-clears-a-cache-under-its-reader.md) | A Spark test let a writer clear the cache under a slow reader |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
@@ -1034,6 +1036,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [test-for-folder-counts-as-listing](test-for-folder-counts-as-listing.md) | Testing for a folder before making it counts as listing it |
 | [test-walks-a-folder-that-changes](test-walks-a-folder-that-changes.md) | A test measured a datanode's folder while a file in it was renamed |
 | [tests-of-runs-need-a-roomy-disk](tests-of-runs-need-a-roomy-disk.md) | Two tests of shelved runs failed on a machine whose disk was nearly full |
+| [text-appender-cannot-seek-in-a-transaction](text-appender-cannot-seek-in-a-transaction.md) | A text appender cannot seek in a transaction (open) |
 | [third-fragment-waits-in-a-rack](third-fragment-waits-in-a-rack.md) | While a block is coded on uneven racks, one rack gets three fragments (open) |
 | [third-job-of-chain-turns-up-to-date-again](third-job-of-chain-turns-up-to-date-again.md) | The last job of a chain was up to date again once the first had been run again |
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |

@@ -186,3 +186,17 @@ def test_a_query_waits_for_save_as_table_of_a_table_with_no_partitions(spark, tm
         spark, tmp_path, lambda: writer.saveAsTable("calls"), made, lambda: other.table("calls").collect(), PATIENCE_S
     )
     assert reader.exception() or reader.result() in ([(1,)], [(2,)])
+
+
+@one_catalog
+@pytest.mark.xfail(reason="spark-scans-disagree-about-an-insert; timing decides whether it shows", strict=False)
+def test_all_scans_of_a_query_see_the_same_inserts(spark):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
+    query = " union all ".join(f"select count(*) as id from calls where day > -{n}" for n in range(12))
+    other = spark.newSession()
+    with ThreadPoolExecutor() as pool:
+        for _ in range(12):
+            writer = pool.submit(other.sql, "insert into calls values (2, 1)")
+            counts = ids(spark, query)
+            writer.result()
+            assert len(set(counts)) == 1

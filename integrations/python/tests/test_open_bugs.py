@@ -244,3 +244,10 @@ def test_a_linked_partition_keeps_its_key_beside_another_link_to_it(client, spec
     client.symlink(target="../archived", path=f"{home}/cohort/latest")
     table = pyarrow.parquet.read_table(f"{home}/cohort", filesystem=spec, filters=[("sample", "=", "b")])
     assert table["depth"].to_pylist() == [40]
+
+
+@open_bug("text-appender-cannot-seek-in-a-transaction", raises=OSError)
+def test_a_text_appender_seeks_to_the_end_in_a_transaction(client, home):
+    client.put(path := f"{home}/log", b"old ")
+    with client.transaction() as txn, txn.open(path, "a") as file:
+        assert file.seek(0, os.SEEK_END) == 4
