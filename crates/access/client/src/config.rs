@@ -28,25 +28,6 @@ const COMPRESSION_VARIABLE: &str = "PACTFS_COMPRESSION";
 /// The same for [`Options::local_reads`].
 const LOCAL_READS_VARIABLE: &str = "PACTFS_LOCAL_READS";
 
-/// Call this before joining the transaction that this process was started under. It refuses if `named`, or else
-/// [`CLUSTER_VARIABLE`], is not that transaction's own file: joining would act on another cluster, or as another user.
-pub fn check_joinable(named: Option<&Path>) -> Result<()> {
-    let inherited = std::env::var_os(CLUSTER_VARIABLE).filter(|file| !file.is_empty());
-    let Some(named) = named.or(inherited.as_deref().map(Path::new)) else { return Ok(()) };
-    let own = match std::env::var_os(TRANSACTION_CLUSTER_VARIABLE) {
-        Some(own) => own,
-        None => crate::check_script_names_no_other_cluster().map(|()| inherited.clone().unwrap_or_default())?,
-    };
-    if named == own || fs::read(&own).is_ok_and(|own| fs::read(named).is_ok_and(|named| named == own)) {
-        return Ok(());
-    }
-    Err(Error::invalid(format!(
-        "this process was started under a transaction that was not begun with {}; name no cluster to join it, \
-         or unset {TRANSACTION_VARIABLE} to act outside it",
-        named.display()
-    )))
-}
-
 /// The contents of a `client.toml`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClientConfig {

@@ -63,6 +63,7 @@ mod config;
 mod data;
 mod join;
 mod link;
+mod named_cluster;
 mod sorting;
 mod spool;
 mod txn;
@@ -80,7 +81,7 @@ pub use api::tracked::{EarlierRound, Shown, TrackedSnapshot};
 pub use api::transaction::{Commands, Transaction};
 pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_CLUSTER_VARIABLE, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE,
-    TRANSACTION_VARIABLE, check_joinable,
+    TRANSACTION_VARIABLE,
 };
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
@@ -94,8 +95,7 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
+pub use named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
-pub use txn::run_fence::{
-    RUN_VARIABLE, TROUBLE_VARIABLE, check_script_names_no_other_cluster, report_last_error, reported_trouble, run_fence,
-};
+pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

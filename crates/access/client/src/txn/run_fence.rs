@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use pactfs_types::delegation::Warrant;
 use pactfs_types::{Error, ErrorKind, Format, Result};
 
-use crate::config::{CLUSTER_VARIABLE, ClientConfig, SCRIPT_VARIABLE};
+use crate::config::ClientConfig;
 
 /// The environment variable that holds a [`run_fence`].
 pub const RUN_VARIABLE: &str = "PACTFS_RUN";
@@ -32,24 +32,10 @@ pub fn run_fence(cluster: &str, warrant: &Warrant) -> String {
 }
 
 /// The cluster's id and the warrant of the run that this process is part of.
-fn inherited() -> Result<Option<(String, Warrant)>> {
+pub(crate) fn inherited() -> Result<Option<(String, Warrant)>> {
     let Some(text) = std::env::var_os(RUN_VARIABLE).filter(|text| !text.is_empty()) else { return Ok(None) };
     let decoded = hex::decode(text.as_encoded_bytes()).ok().and_then(|bytes| ENCODING.decode(&bytes).ok());
     decoded.map(Some).ok_or_else(|| Error::invalid(format!("{RUN_VARIABLE} was not set by a worker; unset it")))
-}
-
-/// Call this before acting with a script's own rights. It refuses if [`CLUSTER_VARIABLE`] is seen to name another cluster.
-pub fn check_script_names_no_other_cluster() -> Result<()> {
-    let Ok(Some((own, _))) = inherited() else { return Ok(()) };
-    // Reading a pipe would take its bytes from their reader.
-    let file = std::env::var_os(CLUSTER_VARIABLE).filter(|file| std::path::Path::new(file).is_file());
-    match file.map(ClientConfig::load) {
-        Some(Ok(named)) if named.credentials.cluster_id() != own => Err(Error::invalid(format!(
-            "{CLUSTER_VARIABLE} names another cluster than this script's; unset it to act on the script's, \
-             or unset {SCRIPT_VARIABLE} to act on that one"
-        ))),
-        _ => Ok(()),
-    }
 }
 
 /// The warrant of the run that this process is part of, if `config` is its submitter's, in the same cluster.
