@@ -231,7 +231,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
 | [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
+| [emptied-scratch-file-needs-tmpdir-again](emptied-scratch-file-needs-tmpdir-again.md) | A removed, open file cannot be written afresh once the mount's `$TMPDIR` has gone (open) |
 | [emptied-scratch-file-stays-unreadable](emptied-scratch-file-stays-unreadable.md) | A removed, open file stays unreadable after it has been written afresh |
+| [emptied-scratch-file-with-little-data-stays-unreadable](emptied-scratch-file-with-little-data-stays-unreadable.md) | A removed, open file that is emptied and given a little data stays unreadable (open) |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [empty-s3-folder-is-refused](empty-s3-folder-is-refused.md) | An empty folder in S3 was refused as occupied |
@@ -1093,6 +1095,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
 | [verified-point-is-too-large-to-restore](verified-point-is-too-large-to-restore.md) | A sound point was too large to restore |
+| [view-change-waits-for-a-slow-namenode](view-change-waits-for-a-slow-namenode.md) | Writes wait 30 s for a namenode behind a slow link, though two sound ones are up (open) |
 | [wait-for-memory-uses-up-commits-timeout](wait-for-memory-uses-up-commits-timeout.md) | A commit's wait for memory used up its timeout |
 | [wait-safe-misses-paused-writers-block](wait-safe-misses-paused-writers-block.md) | `wait-safe` and `drain` missed the block of a paused writer |
 | [wait-safe-passes-draining-machine](wait-safe-passes-draining-machine.md) | `wait-safe` passed a block whose only machine was being drained |

@@ -14,6 +14,7 @@ They did not try S3, Spark, Snakemake or `--all-users`.
 | jobs | 3 | 2 |
 | namenodes and snapshots | 3 | 1 |
 | Spark and Python | 6 | 2, and 1 widened |
+| the last mends | 3 | 2 |
 
 The fix for [Spark's cached queries](../bugs/spark-cached-query-misses-an-insert.md) was undone. These were kept with a new bug, since the old one was worse:
 
@@ -22,6 +23,7 @@ The fix for [Spark's cached queries](../bugs/spark-cached-query-misses-an-insert
 | a job's own `chmod` hides no refusal | [a long job that does so is stale](../bugs/long-job-is-stale-by-its-own-chmod.md) |
 | correcting `job logs` | [a line can lose its stderr](../bugs/corrected-line-loses-its-stderr.md) |
 | a schedule's wait goes on through failovers | [users' snapshots can last longer](../bugs/clock-set-back-prolongs-users-snapshots.md) |
+| syncing a removed file's spill | [it can stay unreadable](../bugs/emptied-scratch-file-with-little-data-stays-unreadable.md), and [needs `$TMPDIR` again](../bugs/emptied-scratch-file-needs-tmpdir-again.md) |
 | refusing a script's unreadable `--cluster` | [its submitter's own can be refused](../bugs/script-refuses-its-submitters-own-cluster-flag.md) |
 
 Two rules of the manual changed. After a clock goes back, a schedule with a period of over two days waits for that period and two days more, where it waited two days.
@@ -34,7 +36,7 @@ The readings of [the program's tests](../runs/unsteady-program-tests.md) and of 
 - Three tests accept a refusal or a wait that is by design: `EBUSY` while another mount goes on writing, a commit that is put off, and an unmount that outlasts `down`.
 - `rm -rf` in two tests would not notice a file that had never been there.
 - More scripts of open bugs are marked as races, and `bugs/run` gives any other three tries to show its bug. One that cannot tell still fails at once.
-- The mount's model passes over [one more case of `ESTALE`](../bugs/own-overwrite-then-append-fails-readers.md), which is listed as a bug.
+- The mount's model passes over [one more case of `ESTALE`](../bugs/own-overwrite-then-append-fails-readers.md), which is listed as a bug. It then held for 200 new seeds.
 
 ## The night
 
