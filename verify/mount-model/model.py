@@ -110,6 +110,7 @@ class File:
             elif handle.mount == locker.mount:
                 handle.is_outdated = True
         locker.may_show, locker.is_outdated, locker.may_break_off = {self.content()}, False, False
+        locker.has_missed_own = False
         self.sharing.pop(locker.mount, None)
 
 
