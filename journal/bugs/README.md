@@ -436,6 +436,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
 | [killed-export-stops-other-users-exports](killed-export-stops-other-users-exports.md) | A killed export stopped other users' exports |
+| [killed-overlapped-backup-displaces-a-real-one](killed-overlapped-backup-displaces-a-real-one.md) | A backup of the metadata that is overtaken and then killed frees a real one (open) |
 | [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that runs under `timeout` can write on for a moment, over its retry (open) |
 | [killed-step-with-a-clean-environment-writes-on](killed-step-with-a-clean-environment-writes-on.md) | A killed step's process with no environment ran on |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
@@ -862,6 +863,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |
 | [script-inherits-a-gpu](script-inherits-a-gpu.md) | A script inherited the number of another's GPU |
 | [script-is-blamed-when-its-sbatch-meets-an-outage](script-is-blamed-when-its-sbatch-meets-an-outage.md) | A script was blamed when its `sbatch` met an outage |
+| [script-refuses-a-piped-key-that-it-would-use](script-refuses-a-piped-key-that-it-would-use.md) | In a script, a piped key is refused even by commands that would use it (open) |
 | [script-refuses-its-submitters-own-cluster-flag](script-refuses-its-submitters-own-cluster-flag.md) | Under a task account, a script's `--cluster` is refused though it names the submitter's own file (open) |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |

@@ -7,6 +7,6 @@ The model had not printed its seed, which we found from the first calls in its l
 
 **Fix.** None. The one that was tried for that bug gave a wrong answer, which is worse than this error.
 
-**Test.** [`own-overwrite-then-append-fails-readers`](../../bugs/open/own-overwrite-then-append-fails-readers), which is expected to fail. The model passes over `ESTALE` in this case, by `has_missed_own`, and judges any other answer as before. So it is less strict by just that. CI still gives it a new seed each time.
+**Test.** [`own-overwrite-then-append-fails-readers`](../../bugs/open/own-overwrite-then-append-fails-readers), which is expected to fail. The model passes over `ESTALE` in this case, by `has_missed_own`, and judges any other answer as before. An independent reading found that our first rule also excused a reader that had locked since, which is mended. It still overlaps the excuse for the other bug. CI still gives it a new seed each time.
 
 **Found by** the mount's model.

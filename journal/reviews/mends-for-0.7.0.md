@@ -14,7 +14,7 @@ They did not try S3, Spark, Snakemake or `--all-users`.
 | jobs | 3 | 2 |
 | namenodes and snapshots | 3 | 1 |
 | Spark and Python | 6 | 2, and 1 widened |
-| the last mends | 3 | 2 |
+| the last mends | 5 | 3 |
 
 The fix for [Spark's cached queries](../bugs/spark-cached-query-misses-an-insert.md) was undone. These were kept with a new bug, since the old one was worse:
 
@@ -24,10 +24,16 @@ The fix for [Spark's cached queries](../bugs/spark-cached-query-misses-an-insert
 | correcting `job logs` | [a line can lose its stderr](../bugs/corrected-line-loses-its-stderr.md) |
 | a schedule's wait goes on through failovers | [users' snapshots can last longer](../bugs/clock-set-back-prolongs-users-snapshots.md) |
 | syncing a removed file's spill | [it can stay unreadable](../bugs/emptied-scratch-file-with-little-data-stays-unreadable.md), and [needs `$TMPDIR` again](../bugs/emptied-scratch-file-needs-tmpdir-again.md) |
-| refusing a script's unreadable `--cluster` | [its submitter's own can be refused](../bugs/script-refuses-its-submitters-own-cluster-flag.md) |
+| refusing a script's unreadable `--cluster` | [its submitter's own can be refused](../bugs/script-refuses-its-submitters-own-cluster-flag.md), and [so can a piped key](../bugs/script-refuses-a-piped-key-that-it-would-use.md) |
 
 Two rules of the manual changed. After a clock goes back, a schedule with a period of over two days waits for that period and two days more, where it waited two days.
 And a user who is over the bound on snapshots now waits out a datanode's maintenance.
+
+## The promises
+
+An independent check of `d21c9775` made 329 faults, with old or empty disks, rot, power cuts and jumps of clocks, under 25,458 transactions, 737 jobs and 1,437 scripts. It found no loss and no wrong answer.
+One alarm, for a lost signal (R7), was judged false from the logs: the script had ended while its worker was cut off. A namenode's death stalled writes for at most 0.09 s, and a pause or a cut for 0.62 s, which is B12's figure for an overloaded machine.
+It did not reach B20, B23, T17, T31, upgrades, backups or connectors. Later commits change only how a script's `--cluster` is checked, and two cases of backups.
 
 ## Changed checks
 
@@ -36,7 +42,7 @@ The readings of [the program's tests](../runs/unsteady-program-tests.md) and of 
 - Three tests accept a refusal or a wait that is by design: `EBUSY` while another mount goes on writing, a commit that is put off, and an unmount that outlasts `down`.
 - `rm -rf` in two tests would not notice a file that had never been there.
 - More scripts of open bugs are marked as races, and `bugs/run` gives any other three tries to show its bug. One that cannot tell still fails at once.
-- The mount's model passes over [one more case of `ESTALE`](../bugs/own-overwrite-then-append-fails-readers.md), which is listed as a bug. It then held for 200 new seeds.
+- The mount's model passes over [one more case of `ESTALE`](../bugs/own-overwrite-then-append-fails-readers.md), which is listed as a bug. It then held for 200 new seeds, and in its final form for 60 with no faults.
 
 ## The night
 
