@@ -63,7 +63,6 @@ mod config;
 mod data;
 mod join;
 mod link;
-mod named_cluster;
 mod sorting;
 mod spool;
 mod txn;
@@ -95,7 +94,7 @@ pub use join::{
     descriptors::WaryListener,
     protocol::{JoinConnection, ShortPath},
 };
-pub use named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
+pub use txn::named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

@@ -20,8 +20,8 @@ use crate::config::{ClientConfig, Options};
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
-use crate::named_cluster::check_joinable;
 use crate::txn::login::Login;
+use crate::txn::named_cluster::check_joinable;
 use crate::txn::owned::OwnedTxn;
 use crate::txn::run_fence;
 

@@ -17,6 +17,7 @@ pub mod driver;
 pub mod footprint;
 pub mod lock_claims;
 pub mod login;
+pub mod named_cluster;
 pub mod new_folders;
 pub mod owned;
 pub mod read;
