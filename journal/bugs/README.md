@@ -998,6 +998,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [srun-misses-a-program-in-its-folder](srun-misses-a-program-in-its-folder.md) | `srun` did not find a program in its folder |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [starved-client-gives-up](starved-client-gives-up.md) | A client with no processor time gave up on a healthy coordinator |
+| [starved-mount-shows-zeros-in-a-growing-file](starved-mount-shows-zeros-in-a-growing-file.md) | On an overloaded machine, a mapping of a file that another mount appends to can show zeros or lack a commit (open) |
 | [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
 | [status-vouches-for-target-with-no-point](status-vouches-for-target-with-no-point.md) | `status` called a target with no point seconds behind |
 | [step-empties-its-jobs-log](step-empties-its-jobs-log.md) | A step emptied its job's log |

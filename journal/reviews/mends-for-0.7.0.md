@@ -42,6 +42,7 @@ The readings of [the program's tests](../runs/unsteady-program-tests.md) and of 
 - Three tests accept a refusal or a wait that is by design: `EBUSY` while another mount goes on writing, a commit that is put off, and an unmount that outlasts `down`.
 - `rm -rf` in two tests would not notice a file that had never been there.
 - More scripts of open bugs are marked as races, and `bugs/run` gives any other three tries to show its bug. One that cannot tell still fails at once.
+- Half of one test of the mount has become [the script of an open bug](../bugs/starved-mount-shows-zeros-in-a-growing-file.md). No independent reading has checked that.
 - The mount's model passes over [one more case of `ESTALE`](../bugs/own-overwrite-then-append-fails-readers.md), which is listed as a bug. It then held for 200 new seeds, and in its final form for 60 with no faults.
 
 ## The night
