@@ -2,6 +2,7 @@
 //! memory stays bounded.
 
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -196,12 +197,20 @@ async fn answer_calls<P, H, F>(
         let weight = bytes.clamp(REQUEST_BYTES_MIN, OUTSTANDING_BYTES_MAX * 3 / 4);
         outstanding_bytes += weight;
         let connection = Caller { line: open.0.clone(), call };
-        let reply = handler(Call { peer: peer.clone(), request, body, connection, format });
+        let reply = box_in_place(|| handler(Call { peer: peer.clone(), request, body, connection, format }));
         begun.calls.push(reply.map(move |reply| {
             drop(held);
             (reply.into_frame(call, format), weight)
         }));
     }
+}
+
+/// A future has room for its largest state, often tens of KiB, and every move copies all of that. With the allocation made
+/// first, the compiler builds the future there and writes only its arguments.
+#[inline(never)]
+fn box_in_place<F>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+    let room = Box::new_uninit();
+    Box::into_pin(Box::write(room, make()))
 }
 
 /// A connection's unanswered calls, which run on without it.
