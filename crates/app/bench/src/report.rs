@@ -45,7 +45,7 @@ fn rounded(figure: Value) -> Value {
 /// The main figure comes last.
 impl fmt::Display for BenchReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.figures().try_for_each(|(name, figure)| writeln!(f, "{name:<24} {figure}"))
+        self.figures().try_for_each(|(name, figure)| writeln!(f, "{name:<26} {figure}"))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::audit::{AuditPage, AuditSearch};
 use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
 use crate::delegation::{Delegation, Warrant};
-use crate::figures::{Admitting, Batching, Commits, Replicating};
+use crate::figures::{Admitting, Batching, Commits, JobCalls, Replicating};
 use crate::format::Since;
 use crate::history::CommitMark;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
@@ -466,6 +466,7 @@ pub struct Status {
     pub replicating: Box<Replicating>,
     pub batching: Box<Batching>,
     pub admitting: Box<Admitting>,
+    pub job_calls: Box<JobCalls>,
     pub open_transactions: u64,
     /// Clients of an earlier coordinator that have yet to tell this one of their open transactions.
     pub clients_unheard: u64,

@@ -107,6 +107,26 @@ impl std::ops::Add for Admitting {
     }
 }
 
+/// The calls that workers and schedulers have made to one namenode since it started, other than heartbeats and long polls.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobCalls {
+    pub as_coordinator: BTreeMap<CallKind, u64>,
+    pub as_member: BTreeMap<CallKind, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CallKind {
+    /// Opens or closes a session, which takes a commit.
+    Session,
+    /// Reads outside a transaction.
+    Query,
+    /// Runs steps in a transaction that stays open.
+    Step,
+    Tickets,
+    Commit,
+    Other,
+}
+
 /// The state of a namenode's audit log. It counts accesses, since the namenode started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Auditing {

@@ -7,6 +7,7 @@ mod audit;
 mod callers;
 mod cuts;
 mod health;
+mod job_calls;
 mod restoring;
 mod side_reads;
 
@@ -23,11 +24,11 @@ use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::block_manager::{self, Space};
 use pactfs_types::coordinator::{self as protocol, Refusal, Request, Response, Status};
-use pactfs_types::figures::Auditing;
+use pactfs_types::figures::{Auditing, JobCalls};
 use pactfs_types::metadata_backup::RestoreStage;
 use pactfs_types::ticket::Key;
 use pactfs_types::{Error, NodeName, Reign, Role};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use self::callers::Callers;
@@ -87,6 +88,7 @@ struct NamenodeState {
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
     callers: Callers,
+    job_calls: Mutex<JobCalls>,
     restoring: Restoring,
 }
 
@@ -125,6 +127,7 @@ impl Namenode {
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
             callers: Callers::default(),
+            job_calls: Mutex::default(),
             restoring: Restoring::default(),
         });
         let reigns = vital.host.spawn(node.clone().reign_whenever_elected());
@@ -245,6 +248,7 @@ impl NamenodeState {
             Ok(()) if matches!(call.request, Request::Revocations { .. }) => {}
             Ok(()) => self.callers.note(&call.peer, || self.host.now()),
         }
+        self.count_call(&call.peer, &call.request, lane);
         let class = Class::of(call.peer.role, &call.request, lane)?;
         match call.request {
             Request::AwaitReign { after, wait_ms, list_version } => {
@@ -344,6 +348,7 @@ impl NamenodeState {
             replicating: Box::new(self.replica.figures()),
             batching: Box::default(),
             admitting: Box::default(),
+            job_calls: Box::new(self.job_calls.lock().clone()),
             open_transactions: 0,
             clients_unheard: 0,
             datanodes_live: 0,

@@ -1,0 +1,29 @@
+//! Counting the calls that jobs make. A large cluster is limited by the packets that its coordinator's machine can take,
+//! so `pactfs bench night` reports these counts for each task, and tests hold them.
+
+use pactfs_types::coordinator::{Execute, Request};
+use pactfs_types::figures::CallKind;
+use pactfs_types::{Identity, Role};
+
+use super::NamenodeState;
+use crate::admission::ArrivalLane;
+
+impl NamenodeState {
+    pub(super) fn count_call(&self, peer: &Identity, request: &Request, lane: ArrivalLane) {
+        if !matches!(peer.role, Role::Worker | Role::Scheduler) || lane == ArrivalLane::Vital {
+            return;
+        }
+        let kind = match request {
+            Request::AwaitReign { .. } | Request::Revocations { .. } | Request::Renew(_) => return,
+            Request::OpenSession { .. } | Request::CloseSession { .. } => CallKind::Session,
+            Request::Query { .. } | Request::SideRead(_) => CallKind::Query,
+            Request::Execute(Execute { commit: false, .. }) => CallKind::Step,
+            Request::Execute(Execute { commit: true, .. }) => CallKind::Commit,
+            Request::Allocate { .. } => CallKind::Tickets,
+            _ => CallKind::Other,
+        };
+        let (is_coordinator, mut calls) = (self.coordinator.read().is_some(), self.job_calls.lock());
+        let counts = if is_coordinator { &mut calls.as_coordinator } else { &mut calls.as_member };
+        *counts.entry(kind).or_default() += 1;
+    }
+}
