@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pactfs_types::Format;
+use pactfs_types::{Format, Formats};
 
 use crate::outline::Outline;
 
@@ -51,7 +51,7 @@ fn schema(format: Format) -> String {
         }
     }
     let all = outline.finish();
-    if format == Format::FIRST {
+    if format < Formats::SPOKEN.oldest {
         only_recorded(&all, &fs::read_to_string(record(format)).expect("it is kept"))
     } else {
         all
@@ -62,14 +62,16 @@ fn record(format: Format) -> PathBuf {
     repository().join(format!("verify/formats/{format}/schema.txt"))
 }
 
-/// Nothing speaks to the release that wrote the first format, so its messages are no part of it. Its record names the
-/// types that are stored.
+/// The messages of a format that is no longer spoken may change freely. Its record names the types that it stores.
 fn only_recorded(schema: &str, recorded: &str) -> String {
     let name = |line: &str| Some(Vec::from_iter(line.split(' ').take(3)).join(" ")).filter(|_| !line.starts_with(' '));
     let names = |text: &str| BTreeSet::from_iter(text.lines().filter_map(name));
     let (wanted, mut is_wanted) = (names(recorded), false);
     let gone = Vec::from_iter(wanted.difference(&names(schema)).cloned());
-    assert!(gone.is_empty(), "format 1 stores {gone:?}; if that was renamed or moved, edit its record by hand");
+    assert!(
+        gone.is_empty(),
+        "an earlier format stores {gone:?}; if that was renamed or moved, edit its record by hand"
+    );
     let lines = schema.split_inclusive('\n').filter(|line| {
         is_wanted = name(line.trim_end()).map_or(is_wanted, |name| wanted.contains(&name));
         is_wanted
@@ -89,14 +91,12 @@ mod tests {
     use std::io::Write;
     use std::process::{Command, Stdio};
 
-    use pactfs_types::Formats;
-
     use super::*;
 
     /// Every format back to the first, since what was stored in one stays on the disks after it has gone out of force.
     #[test]
     fn no_format_has_changed() {
-        for format in (Formats { oldest: Format::FIRST, ..Formats::KNOWN }).newest_first() {
+        for format in (Format::FIRST.0..=Formats::KNOWN.newest.0).map(Format) {
             let mut diff = Command::new("diff");
             diff.args(["-U2", "-F^[a-z]"]).arg(record(format)).arg("-").stdin(Stdio::piped()).stdout(Stdio::piped());
             let mut diff = diff.spawn().unwrap();

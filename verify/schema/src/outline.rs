@@ -14,11 +14,6 @@ const MACROS: [&str; 3] = ["error_kinds", "number_id", "struct_parts"];
 const CONSTANTS: [&str; 7] = ["FORMAT", "VERSION", "MAGIC", "_TAG", "CHUNK_BYTES", "PART_BYTES", "SLOT_BYTES"];
 /// In the comment of anything but a field, this says which format added it.
 const SINCE: &str = "Since format ";
-/// A type with this option is encoded by a wrapper around the derived code.
-const WRAPPED: &str = r#" #[serde(remote="Self")]"#;
-/// The one wrapper that is known. It changes no variant of an earlier format, so only later formats record it.
-const STAND_IN_MACRO: &str = "encode_with_stand_ins";
-const STAND_INS_SINCE: Format = Format(5);
 
 pub struct Outline {
     format: Format,
@@ -26,29 +21,16 @@ pub struct Outline {
     definitions: Vec<String>,
     /// By name. Only those that a definition uses count.
     aliases: Vec<(String, String)>,
-    /// Code, so its words name no aliases.
-    stand_ins: Vec<String>,
 }
 
 impl Outline {
     pub fn new(format: Format) -> Self {
-        Self { format, definitions: Vec::new(), aliases: Vec::new(), stand_ins: Vec::new() }
+        Self { format, definitions: Vec::new(), aliases: Vec::new() }
     }
 
     pub fn add_file(&mut self, crate_name: &str, source: &str) {
-        let (items, first) = (syn::parse_file(source).expect("it compiles").items, self.definitions.len());
+        let items = syn::parse_file(source).expect("it compiles").items;
         items.iter().for_each(|item| self.add(crate_name, item));
-        for item in items.iter().filter(|item| makes_stand_ins(item)) {
-            if let Item::Macro(call) = item {
-                let head = format!("{crate_name}: enum {} ", call.mac.tokens);
-                let wrapped = self.definitions[first..].iter_mut().filter(|it| it.starts_with(&head));
-                wrapped.for_each(|it| *it = it.replacen(WRAPPED, "", 1));
-            }
-            if self.format >= STAND_INS_SINCE {
-                let code = item.to_token_stream().into_iter().skip_while(|token| !matches!(token, TokenTree::Ident(_)));
-                self.stand_ins.push(format!("{crate_name}: {}\n", text(&TokenStream::from_iter(code))));
-            }
-        }
     }
 
     pub fn finish(mut self) -> String {
@@ -57,7 +39,6 @@ impl Outline {
         {
             self.definitions.push(self.aliases.swap_remove(used).1);
         }
-        self.definitions.append(&mut self.stand_ins);
         self.definitions.sort();
         self.definitions.concat()
     }
@@ -162,16 +143,6 @@ fn serde_options(attributes: &[Attribute]) -> String {
     attributes.iter().filter(|it| it.path().is_ident("serde")).map(|it| format!(" {}", text(it))).collect()
 }
 
-/// Whether this code decides what an older peer is sent in place of a new variant.
-fn makes_stand_ins(item: &Item) -> bool {
-    match item {
-        Item::Macro(it) => it.ident.iter().chain(it.mac.path.get_ident()).any(|name| name == STAND_IN_MACRO),
-        Item::Impl(it) => it.trait_.iter().flat_map(|(_, path, _)| &path.segments).any(|part| part.ident == "StandIn"),
-        Item::Fn(it) => it.sig.ident == "is_for_older_peer",
-        _ => false,
-    }
-}
-
 /// Tokens, with spaces only between words and after commas.
 fn text(tokens: &impl ToTokens) -> String {
     let is_word = |c: char| c.is_alphanumeric() || c == '_';
@@ -206,18 +177,5 @@ mod tests {
         assert!(!is_kept("Get", "#[doc = \"Since format 2.\"] New, Get"), "that gives `Get` another number");
         assert!(!is_kept("= u32", "= i32"));
         assert!(!is_kept("enum", "#[serde(remote = \"Self\")] enum"), "its wrapper could write anything");
-    }
-
-    #[test]
-    fn stand_ins_belong_to_the_formats_that_have_them() {
-        let plain = "#[derive(Deserialize)] enum Ask { Put, Get }";
-        let wrapped = plain.replace("enum", "#[serde(remote = \"Self\")] enum")
-            + "impl StandIn for Ask { fn stand_in() { Self::Put } } encode_with_stand_ins!(Ask);"
-            + "macro_rules! encode_with_stand_ins { () => { older } } fn is_for_older_peer() { 2..5 }";
-        assert_eq!(outline(4, &wrapped), outline(4, plain));
-        for (from, to) in [("Self::Put", "Self::Get"), ("{ older }", "{ newer }"), ("2..5", "2..6"), ("!(Ask)", "!(B)")]
-        {
-            assert_ne!(outline(5, &wrapped.replace(from, to)), outline(5, &wrapped), "{to}");
-        }
     }
 }

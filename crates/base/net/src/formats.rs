@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-/// For tests: the process behaves as the release whose newest format this is.
+/// For tests: the process knows no newer format than this on a disk, as an earlier release would. It speaks as ever.
 const NEWEST_VARIABLE: &str = "PACTFS_NEWEST_FORMAT";
 
 static KNOWN: LazyLock<Formats> = LazyLock::new(|| {
@@ -36,7 +36,7 @@ pub struct About {
     pub in_force: Format,
 }
 
-/// The formats that this process reads, writes and speaks.
+/// The formats that this process reads and writes on a disk.
 pub fn known() -> Formats {
     *KNOWN
 }
@@ -80,17 +80,17 @@ pub(crate) fn protocol_name(format: Format) -> Vec<u8> {
 }
 
 /// The same, for a caller that would [move to a Unix socket](crate::local). Only this release's own format is offered so.
-pub(crate) fn local_protocol_name() -> Option<Vec<u8>> {
-    (known().newest >= Format(3)).then(|| format!("pactfs-local/{}", known().newest).into_bytes())
+pub(crate) fn local_protocol_name() -> Vec<u8> {
+    format!("pactfs-local/{}", Formats::SPOKEN.newest).into_bytes()
 }
 
 pub(crate) fn of_protocol(name: &[u8]) -> Option<Format> {
-    let local = local_protocol_name().filter(|local| local == name).map(|_| known().newest);
-    local.or_else(|| known().newest_first().find(|&format| protocol_name(format) == name))
+    let local = (name == local_protocol_name()).then_some(Formats::SPOKEN.newest);
+    local.or_else(|| Formats::SPOKEN.newest_first().find(|&format| protocol_name(format) == name))
 }
 
 /// Whether `peer` is a node that might not understand what the cluster now stores. Clients store nothing themselves,
-/// and are served in any format that we know.
+/// and are served in any format that we speak.
 pub(crate) fn is_outdated(peer: &Identity, agreed: Format) -> bool {
     static LOGGED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
     let is_outdated = agreed < in_force() && peer.role.serves();

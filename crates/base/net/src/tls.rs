@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::{BoxFuture, Connection, Listener, Network};
-use pactfs_types::{Identity, Role, wire};
+use pactfs_types::{Formats, Identity, Role, wire};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -178,7 +178,7 @@ fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Bo
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots.clone())
         .with_client_auth_cert(chain.clone(), key.clone_key())?;
-    client.alpn_protocols = formats::known().newest_first().map(formats::protocol_name).collect();
+    client.alpn_protocols = Formats::SPOKEN.newest_first().map(formats::protocol_name).collect();
     client.resumption = rustls::client::Resumption::disabled();
 
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
@@ -187,7 +187,7 @@ fn configs(credentials: &Credentials) -> Result<(ClientConfig, ServerConfig), Bo
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
     // The first of these that the client offers is chosen.
-    let local = formats::local_protocol_name();
+    let local = [formats::local_protocol_name()];
     server.alpn_protocols =
         [local.as_slice(), &client.alpn_protocols, &[ABOUT, TUNNEL, HTTP].map(<[u8]>::to_vec)].concat();
     server.send_tls13_tickets = 0;
@@ -205,7 +205,7 @@ impl Network for TlsNetwork {
 
     fn connect_near(&self, addr: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let mut config = ClientConfig::clone(self.connector.config());
-        config.alpn_protocols.extend(formats::local_protocol_name());
+        config.alpn_protocols.push(formats::local_protocol_name());
         self.connect_on(&self.runtime, &Arc::new(config).into(), &[], addr)
     }
 
@@ -374,7 +374,7 @@ async fn established(mut stream: TlsStream<Socket>, revoked: &Revoked, shares: &
         return Err(io::Error::other(format!("its program does not know format {}; upgrade it", formats::in_force())));
     }
     let (awaited, detects_cuts, share) = (socket.awaited.clone(), socket.detects_cuts(), shares.of(&peer));
-    if stream.get_ref().1.alpn_protocol() == formats::local_protocol_name().as_deref() {
+    if stream.get_ref().1.alpn_protocol() == Some(&formats::local_protocol_name()) {
         let (ours, theirs) = socket.addrs()?;
         let moved = match stream {
             TlsStream::Client(_) => local::take_up(&mut stream, Ends { caller: ours, server: theirs }).await?,
@@ -388,8 +388,8 @@ async fn established(mut stream: TlsStream<Socket>, revoked: &Revoked, shares: &
 }
 
 fn no_common_format() -> io::Error {
-    let ours = formats::known();
-    io::Error::other(format!("it runs another version of pactfs, too far from this one, which knows only {ours}"))
+    let (ours, advice) = (Formats::SPOKEN, "install the same release on both machines");
+    io::Error::other(format!("it runs another version of pactfs, and this one speaks only {ours}; {advice}"))
 }
 
 fn peer_of(stream: &TlsStream<Socket>, revoked: &Revoked) -> io::Result<Identity> {
@@ -482,7 +482,7 @@ mod tests {
         let authority = Authority::generate().unwrap();
         let [node, ada] = [(Role::Datanode, "dn1"), (Role::User, "ada")]
             .map(|(role, name)| authority.issue(&Identity::new(role, name)).unwrap());
-        for protocols_unknown in [0, 2] {
+        for protocols_unknown in [0, 1] {
             let mut server = configs(&node).unwrap().1;
             server.alpn_protocols.drain(..protocols_unknown);
             let node = TlsNetwork { acceptor: Arc::new(server).into(), ..TlsNetwork::new(&node).unwrap() };
@@ -490,7 +490,7 @@ mod tests {
             let dialed = TlsNetwork::new(&ada).unwrap().connect_near(&listener.addr()).await.unwrap();
             let mut accepted = listener.accept().await;
             assert_eq!((&dialed.peer.name[..], &accepted.peer.name[..]), ("dn1", "ada"));
-            assert_eq!(dialed.format == formats::known().newest, protocols_unknown == 0);
+            assert_eq!(dialed.format, Formats::SPOKEN.newest);
             dialed.sender.send(pactfs_host::Frame { call: 7, body: vec![1; 3 << 20].into(), ..Default::default() });
             assert!(accepted.receiver.receive().await.unwrap().body == vec![1; 3 << 20]);
             drop(dialed);
@@ -502,7 +502,8 @@ mod tests {
     async fn a_peer_of_another_version_is_refused_and_the_caller_is_told_why() {
         let credentials = Authority::generate().unwrap().issue(&Identity::new(Role::Namenode, "nn1")).unwrap();
         let (mut client, mut server) = configs(&credentials).unwrap();
-        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![b"pactfs/7".into()], b"pactfs/7".into());
+        let before = formats::protocol_name(pactfs_types::Format(Formats::SPOKEN.oldest.0 - 1));
+        (client.alpn_protocols, server.alpn_protocols[0]) = (vec![before.clone()], before);
         server.alpn_protocols.retain(|name| formats::of_protocol(name).is_none());
         let ours = TlsNetwork::new(&credentials).unwrap();
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());

@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::{StandIn, encode_with_stand_ins};
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
     /// As the transaction itself gave it. What changed may be a folder on the way there, or where a link led.
@@ -18,7 +16,6 @@ pub struct Conflict {
 /// What a transaction learnt about a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[serde(remote = "Self")]
 pub enum Read {
     Name,
     Absence,
@@ -28,26 +25,10 @@ pub enum Read {
     Permissions,
     Note,
     Xattrs,
-    /// Since format 5.
     Version,
-    /// Since format 5.
     Links,
-    /// Since format 5.
     AccessTime,
 }
-
-impl StandIn for Read {
-    fn stand_in(&self) -> Option<Self> {
-        match self {
-            Self::Version => Some(Self::Bytes),
-            Self::Links => Some(Self::Name),
-            Self::AccessTime => Some(Self::Permissions),
-            _ => None,
-        }
-    }
-}
-
-encode_with_stand_ins!(Read);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writer {

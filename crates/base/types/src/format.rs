@@ -1,7 +1,7 @@
 //! Versioned serialization: one number, the *format*, names everything that pactfs writes to a disk or sends to a peer.
 //!
-//! A program speaks its own format and its predecessor's, and opens what any release has stored.
-//! Each connection uses the newest that both ends know. What is
+//! A program opens what any release has stored, but speaks only [some formats](Formats::SPOKEN) to its peers.
+//! Each connection uses the newest that both ends speak. What is
 //! stored uses the cluster's *format in force*, which rises only when an operator finalizes an upgrade, so until then
 //! the older program can take over again. docs/internals/formats.md says how to change a format.
 //!
@@ -75,7 +75,7 @@ impl Format {
     }
 }
 
-/// The formats that a program speaks. It also reads and writes every earlier one on a disk.
+/// A range of formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
     pub oldest: Format,
@@ -83,8 +83,11 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Those of this program.
-    pub const KNOWN: Self = Self { oldest: Format(1), newest: Format(7) };
+    /// The formats that this program reads and writes on a disk.
+    pub const KNOWN: Self = Self { oldest: Format::FIRST, newest: Format(8) };
+
+    /// The formats that this program speaks to its peers. For a rolling upgrade, a release speaks its predecessor's too.
+    pub const SPOKEN: Self = Self { oldest: Format(8), ..Self::KNOWN };
 
     pub fn contains(self, format: Format) -> bool {
         (self.oldest..=self.newest).contains(&format)
@@ -103,36 +106,6 @@ impl Formats {
         Err(format!("{holder} is in format {format}, and this program knows only {self}; {advice}"))
     }
 }
-
-/// An enum with variants of format 5 for which older ones can stand in. It derives its encoding with `#[serde(remote = "Self")]`,
-/// and [`encode_with_stand_ins`] wraps that.
-pub trait StandIn: Sized {
-    /// What an older peer is sent in place of this, if it would not know this.
-    fn stand_in(&self) -> Option<Self>;
-}
-
-/// Format 1 is not spoken. It is that of the sockets within a machine, which pass every variant on as it is.
-pub(crate) fn is_for_older_peer() -> bool {
-    (Format(2)..Format(5)).contains(&APPLIED.get())
-}
-
-macro_rules! encode_with_stand_ins {
-    ($name:ty) => {
-        impl serde::Serialize for $name {
-            fn serialize<S: serde::Serializer>(&self, encoder: S) -> std::result::Result<S::Ok, S::Error> {
-                let older = $crate::format::is_for_older_peer().then(|| $crate::format::StandIn::stand_in(self));
-                Self::serialize(older.flatten().as_ref().unwrap_or(self), encoder)
-            }
-        }
-
-        impl<'de> serde::Deserialize<'de> for $name {
-            fn deserialize<D: serde::Deserializer<'de>>(decoder: D) -> std::result::Result<Self, D::Error> {
-                Self::deserialize(decoder)
-            }
-        }
-    };
-}
-pub(crate) use encode_with_stand_ins;
 
 /// Marks a field that was added in format `N`. An earlier format leaves it out, and reads it as its default.
 pub struct Since<const N: u16>;

@@ -14,7 +14,6 @@ pub use crate::answer::{
 };
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
-use crate::format::{StandIn, encode_with_stand_ins};
 pub use crate::kind::Kind;
 use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
@@ -56,7 +55,6 @@ pub type StepResult = Result<Vec<Answer>>;
 
 /// Symbolic links are followed, except in the last part of a path that is made, removed, renamed or cloned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub enum Op {
     /// Reads [all fields](Fields::All), but not a folder's listing.
     Stat {
@@ -355,20 +353,6 @@ pub enum Op {
         since: Position,
     },
 }
-
-impl StandIn for Op {
-    fn stand_in(&self) -> Option<Self> {
-        match self {
-            Self::StatFields { path, follow, .. } => Some(Self::Stat { path: path.clone(), follow: *follow }),
-            Self::List { path, after, limit, detail: Detail::Fields(_) } => {
-                Some(Self::List { path: path.clone(), after: after.clone(), limit: *limit, detail: Detail::Stats })
-            }
-            _ => None,
-        }
-    }
-}
-
-encode_with_stand_ins!(Op);
 
 /// Nothing is stored below this.
 const HELD_FOLDER: &str = "/.pactfs/held/";

@@ -10,7 +10,7 @@ use pactfs_commit::{Mark, Standing, Tail};
 use pactfs_host::{Connection, Frame};
 use pactfs_store::{Digest, PackPage, Page, PageCursor};
 use pactfs_types::batch::RowKey;
-use pactfs_types::{Format, NodeName, Position, wire};
+use pactfs_types::{NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::findings::Condition;
@@ -67,10 +67,6 @@ pub struct PeerCaller {
 impl PeerCaller {
     pub async fn dial(shared: &Arc<ReplicaState>, peer: NodeName) -> Option<Self> {
         Some(Self { shared: shared.clone(), peer, connection: shared.peers.dial(peer).await?, call: 0 })
-    }
-
-    pub fn knows_packs(&self) -> bool {
-        self.connection.format >= Format(4)
     }
 
     /// Repeats `request` until it is answered. Gives up after `limit`, or sooner if the peer's heartbeats stop, or if

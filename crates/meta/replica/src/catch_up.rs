@@ -277,14 +277,12 @@ async fn await_room(shared: &Arc<ReplicaState>, ours: &Standing, tried_bytes: u6
 
 /// Receives a checkpoint beside the store. A crash leaves the store as it was.
 async fn download(shared: &Arc<ReplicaState>, caller: &mut PeerCaller, mark: Mark) -> io::Result<Import> {
-    if caller.knows_packs() {
-        let first = caller.call(&Request::Packs(RowKey::default()), shared.config.fetch_timeout).await;
+    let first = caller.call(&Request::Packs(RowKey::default()), shared.config.fetch_timeout).await;
+    match first.ok_or_else(source_stopped)? {
         // That the source has packs shows that format 4 is in force.
-        if let Response::Packs(first) = first.ok_or_else(source_stopped)? {
-            return download_packs(shared, caller, mark, first).await;
-        }
+        Response::Packs(first) => download_packs(shared, caller, mark, first).await,
+        _ => download_rows(shared, caller, mark).await,
     }
-    download_rows(shared, caller, mark).await
 }
 
 fn source_stopped() -> io::Error {

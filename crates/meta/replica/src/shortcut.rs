@@ -8,14 +8,12 @@ use std::sync::Arc;
 
 use pactfs_commit::{Event, Message, Process};
 use pactfs_host::{Frame, FrameSender, Network};
-use pactfs_types::{Format, NodeName, wire};
+use pactfs_types::{NodeName, wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::peers::{Node, Peers};
 
-/// Arbiters of earlier formats do not answer on the connection that asked.
-const FORMAT_MIN: Format = Format(3);
 /// The `call` of a question and of its answer.
 const CALL: u64 = 1;
 
@@ -66,7 +64,7 @@ impl Shortcut {
     }
 
     async fn carry(&self, name: NodeName, peers: &Peers, network: &dyn Network, node: &impl Node) -> Option<()> {
-        let mut connection = peers.dial_on(network, name).await.filter(|it| it.format >= FORMAT_MIN)?;
+        let mut connection = peers.dial_on(network, name).await?;
         Some(self.route.lock()).filter(|route| route.arbiter == Some(name))?.sender = Some(connection.sender.clone());
         loop {
             let frame = connection.receiver.receive().await?;

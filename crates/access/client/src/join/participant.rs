@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pactfs_types::format::StandIn;
-use pactfs_types::op::{Op, Piece, Step, StepResult};
-use pactfs_types::{Error, ErrorKind, Result};
+use pactfs_types::op::{Piece, Step, StepResult};
+use pactfs_types::{Error, Result};
 use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, Semaphore};
@@ -87,13 +86,7 @@ impl Participant {
     }
 
     pub async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        let older = for_older_owner(&steps);
-        let mut answer = self.call(JoinAction::Run(steps), &[]).await;
-        // An owner of release 0.4.0 hangs up on an operation that it does not know.
-        if let Some(steps) = older.filter(|_| answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Expired)) {
-            answer = self.call(JoinAction::Run(steps), &[]).await;
-        }
-        match answer? {
+        match self.call(JoinAction::Run(steps), &[]).await? {
             (Response::Results(results), _) => Ok(results),
             _ => Err(unexpected()),
         }
@@ -168,13 +161,6 @@ impl Participant {
             }
         }
     }
-}
-
-/// The same steps in the operations of format 4, if they have others and only read.
-fn for_older_owner(steps: &[Step]) -> Option<Vec<Step>> {
-    let (ops, older) = (steps.iter().flatten(), |op: &Op| op.stand_in().unwrap_or_else(|| op.clone()));
-    (ops.clone().all(Op::only_reads) && ops.clone().any(|op| op.stand_in().is_some()))
-        .then(|| steps.iter().map(|step| step.iter().map(older).collect()).collect())
 }
 
 impl SocketPool {

@@ -26,7 +26,7 @@ use crate::data::range::FileRange;
 
 /// It changes with the encoding of any message, operations and their answers included: a library that was installed
 /// long ago may join a new program's transaction.
-pub const JOIN_VERSION: u32 = 3;
+pub const JOIN_VERSION: u32 = 4;
 
 const PREFIX_BYTES: usize = 12;
 const MESSAGE_BYTES_MAX: usize = 64 << 20;

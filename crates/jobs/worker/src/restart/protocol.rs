@@ -8,7 +8,6 @@ use std::io;
 use pactfs_job_api::job::Term;
 use pactfs_job_api::protocol::{KeptLine, LogTail, Update};
 use pactfs_job_api::scripts::ScriptUpdate;
-use pactfs_net::formats;
 use pactfs_types::format::Since;
 use pactfs_types::{Format, Formats};
 use serde::de::DeserializeOwned;
@@ -41,14 +40,14 @@ pub(super) struct Sender(OwnedWriteHalf, Format);
 
 pub(super) struct Receiver(OwnedReadHalf, Format);
 
-/// Agrees on a format. It also returns all those that the other side knows.
+/// Agrees on a format. It also returns all those that the other side speaks.
 pub(super) async fn greet(socket: UnixStream) -> io::Result<(Sender, Receiver, Formats)> {
     let (reading, writing) = socket.into_split();
     let (mut sender, mut receiver) = (Sender(writing, Format::FIRST), Receiver(reading, Format::FIRST));
-    sender.send(&formats::known()).await?;
+    sender.send(&Formats::SPOKEN).await?;
     let theirs: Formats = receiver.receive().await?;
-    let agreed = formats::known().newest_first().find(|&format| theirs.contains(format));
-    let agreed = agreed.ok_or_else(|| io::Error::other(format!("its program knows only {theirs}")))?;
+    let agreed = Formats::SPOKEN.newest_first().find(|&format| theirs.contains(format));
+    let agreed = agreed.ok_or_else(|| io::Error::other(format!("its program speaks only {theirs}")))?;
     Ok((Sender(sender.0, agreed), Receiver(receiver.0, agreed), theirs))
 }
 

@@ -21,7 +21,7 @@ mod tickets;
 use pactfs_net::Call;
 use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Executed, Refusal, Request, Response};
 use pactfs_types::op::Op;
-use pactfs_types::{Error, Format, Identity, Role, block_manager};
+use pactfs_types::{Error, Identity, Role, block_manager};
 use std::sync::Arc;
 
 use self::end::forgotten;
@@ -74,9 +74,6 @@ impl Coordinator {
                 match self.execute(peer, applicant, request).await? {
                     Executed::Committed { results, .. } if has_receipts => {
                         Ok(Response::Executed(Executed::Committed { results, mark: self.commit_mark() }))
-                    }
-                    Executed::PutOff if call.format < Format(3) => {
-                        Err(Refusal::Busy("this transaction waits for other large ones to end".into()))
                     }
                     executed => Ok(Response::Executed(executed)),
                 }

@@ -10,7 +10,7 @@ use std::vec;
 
 use pactfs_store::{Row, Store};
 use pactfs_types::batch::{RowKey, RowValue};
-use pactfs_types::{Format, Formats, Position};
+use pactfs_types::{Formats, Position};
 use serde::de::DeserializeOwned;
 
 use crate::rows::key::Key;
@@ -109,7 +109,7 @@ impl<'a> ReadView<'a> {
 
 /// A row does not say which format wrote it. Later ones only add to its end, so it is too short for any after its own.
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
-    let mut formats = Formats { oldest: Format::FIRST, ..Formats::KNOWN }.newest_first();
+    let mut formats = Formats::KNOWN.newest_first();
     formats.find_map(|format| format.decode_row(value).ok()).expect("a row holds what its table says")
 }
 
