@@ -71,3 +71,11 @@ skip_unless_root_can_mount() {
     [[ ${CI:-} != true ]]
     exit
 }
+
+# A suite calls this once it has installed its tools. With SET_UP_ONLY it ends the script there. Otherwise it sets
+# PACTFS_PROGRAM, and builds that as `cargo test` does, so that after that it costs nothing.
+need_program() {
+    [[ ! ${SET_UP_ONLY:-} ]] || exit 0
+    [[ ${PACTFS_PROGRAM:-} ]] || cargo test --workspace --locked --no-run --quiet
+    export PACTFS_PROGRAM=${PACTFS_PROGRAM:-$target/debug/pactfs}
+}

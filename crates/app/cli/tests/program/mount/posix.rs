@@ -77,7 +77,7 @@ fn a_folder_of_several_pages_is_listed_whole() {
 fn random_writes_truncates_and_reads_agree_with_a_vector() {
     let Some(cluster) = cluster(&[]) else { return };
     let mounted = Mounted::new(&cluster, "mount");
-    let seed = rand::random();
+    let seed = std::env::var("PACTFS_SEED").map_or(1, |seed| seed.parse().unwrap());
     let (mut random, mut model) = (SmallRng::seed_from_u64(seed), Vec::new());
     let open = || File::options().read(true).write(true).create(true).truncate(false).open(mounted.path("f")).unwrap();
     let mut file = open();

@@ -1,0 +1,26 @@
+# A quicker and steadier loop
+
+**The problem.** CI took 20 to 25 minutes, and refused two of five landings for unsteady tests. It compiled the code five times in a row, ran some 70 test programs one after
+another beside three other lanes with no bound on the load, drew new seeds in three places, and ended with 90 scripts that pass when the product is wrong.
+
+## What changed
+
+| change | why |
+|---|---|
+| One pool runs every Rust test and every suite, by weight and with the longest first | Most recorded failures needed heavy load to show. Nothing is retried |
+| Each test has its own process, mount and network namespaces | Reused process ids and foreign mounts explain four recorded failures |
+| The gate's seeds are fixed, proptest's too | An old bug could refuse an unrelated change. `scripts/explore` draws new ones, and runs `bugs/run` |
+| The lint, the suites' installations and the wheel are built beside the tests, and the optimised program beside the pool | Cargo leaves most cores idle at the end of a build |
+
+We wrote the pool, in 130 lines, and did not take `cargo-nextest`. Building that costs each fresh machine minutes, and it could not hold the suites of Python, Spark and Snakemake, which are the longest.
+
+## Planted bugs
+
+Lint failed unless 140 patches applied, and 93 commits had had to mend some.
+
+| option | verdict |
+|---|---|
+| Switches compiled in under a feature | Not built. It puts 140 deliberately wrong branches into the code that holds people's only copy, and each must still be rewritten when its own lines change |
+| **Fuzzy matching, by tokens** | `scripts/plant` needs only the code that a patch replaces. Layout, comments, neighbouring lines and the file may all change |
+
+At `f73af8af` all 140 give the same code by `scripts/plant` as by `git apply`, spaces and comments aside.
