@@ -134,6 +134,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [spark](spark.md) | How is a Spark job's commit made one transaction, and how does it compare with HDFS? |
 | [explaining-a-night](explaining-a-night.md) | How do timelines outlive their scheduler, and where do a whole night's figures come from? |
 | [simulator](simulator.md) | What do seeded faults find in the production code, and what do they miss? |
+| [quick-loop](quick-loop.md) | How does CI get quicker and steadier, with no test made weaker? |
 | [fault-check](fault-check.md) | What did real clients see while nodes failed under load? |
 | [blind-spots](blind-spots.md) | Why did the fault check miss what ordinary users met, and what looks for it now? |
 | [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
@@ -155,6 +156,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [thousand-nodes](thousand-nodes.md) | What grows with 1,000 nodes and 24,000 tasks, and what can only separate machines tell? |
 | [five-hundred-nodes](five-hundred-nodes.md) | What does the night do on 500 storage nodes now, and what holds it back? |
 | [five-hundred-machines](five-hundred-machines.md) | What happens when those nodes each have a machine of their own? |
+| [full-size](full-size.md) | Where does the night's time go on 500 storage nodes, with 0.7.0? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
 | [revocation](revocation.md) | How is one key shut out of a thousand nodes, and what may a worker do, at almost no cost to a task? |
@@ -177,6 +179,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [night-speed](reviews/night-speed.md) | Did the cache, write-behind, direct writes or the wait for room cost a right answer? |
 | [following-the-code](reviews/following-the-code.md) | Can a stranger follow one write and one task through the source, from ARCHITECTURE.md alone? |
 | [upgrades](upgrades.md) | How is a cluster upgraded while it works, and rolled back, and what keeps a format from changing? |
+| [one-wire](one-wire.md) | Why does 0.8.0 speak to no earlier program, and still write their formats? |
 | [blocks-fixes](reviews/blocks-fixes.md) | Do the fixes for spread, probes, rot, ids and slow links hold, and are the tests that they changed as strict? |
 | [backups-leads](reviews/backups-leads.md) | Which of the leads about backups and moving data are bugs? |
 | [blocks-leads](reviews/blocks-leads.md) | Which of the leads about blocks are bugs? |

@@ -576,16 +576,16 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [node-rewrite-erases-a-misplaced-setting](node-rewrite-erases-a-misplaced-setting.md) | `node rewrite` erased a misplaced setting, and passed one copy |
 | [o-sync-write-lost](o-sync-write-lost.md) | `O_SYNC` committed nothing |
 | [offline-revocation-leaves-scripts-running](offline-revocation-leaves-scripts-running.md) | Revoking a user with `--dir` left her scripts running |
-| [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata (open) |
+| [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
 | [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete (open) |
 | [old-job-is-stale-beside-a-newer-output](old-job-is-stale-beside-a-newer-output.md) | A job from before format 5 is stale once another has published beside it (open) |
 | [old-job-that-ships-an-empty-folder-is-refused](old-job-that-ships-an-empty-folder-is-refused.md) | An unchanged job of 0.6.0's that ships an empty folder was "a different job" |
-| [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open) |
+| [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
 | [old-news-of-a-full-disk-fails-a-stream](old-news-of-a-full-disk-fails-a-stream.md) | A write failed for want of room that had just been found again |
-| [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open) |
+| [old-program-cannot-restore-a-new-point](old-program-cannot-restore-a-new-point.md) | Release 0.4.0 cannot restore everything from a point that has jobs' kept files |
 | [old-snakemake-job-runs-on-under-another-name](old-snakemake-job-runs-on-under-another-name.md) | A job that a killed Snakemake left ran on after its rule was renamed |
 | [old-tombstones-fill-the-namenodes](old-tombstones-fill-the-namenodes.md) | Deleting a snapshot of long links that 0.6.0 removed can fill small namenodes (open) |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |

@@ -1,4 +1,4 @@
-# Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded (open)
+# Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded
 
 **Showed.** Two `run --mount` of 0.4.0 each overwrote one byte, and the later one conflicted. So do its `du` and `ls -l` under `run`. Nothing is lost.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None. The fix that caused it stays, since the old bug lost confirmed bytes.
 
-**Test.** `bugs/open/old-mounts-disjoint-writes-conflict`.
+**Test.** None is left.
+
+**Ended.** Release 0.8.0 refuses every earlier program, so no such mount can meet its coordinator.
 
 **Found by.** An independent test of the fixes to transactions.

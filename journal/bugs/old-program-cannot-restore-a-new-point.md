@@ -1,4 +1,4 @@
-# Release 0.4.0 cannot restore everything from a point that has jobs' kept files (open)
+# Release 0.4.0 cannot restore everything from a point that has jobs' kept files
 
 **Showed.** Its `backup restore TARGET` exits 1 with "/.pactfs exists already", even before the upgrade is finalized. Nothing is lost: it restores the point to another name or tree by tree, and 0.5.0 restores it whole.
 
@@ -9,5 +9,7 @@
 **Cost.** None.
 
 **Test.** None, since it takes the program of 0.4.0.
+
+**Ended.** Release 0.8.0 refuses every earlier program, so the restore is made by one that knows those files.
 
 **Found by.** An independent test of the fixes to backups and snapshots.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pactfs_namespace::{Block, FileScan, ReadView, TreeWalk};
+use pactfs_namespace::{Block, FileScan, ReadView};
 use pactfs_types::batch::RowKey;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::metadata_backup::{BackupResponse, RestoreLosses};
@@ -21,21 +21,10 @@ use crate::registry::Registry;
 
 const STEP_PAGES: usize = 8;
 
-/// Since format 4.
 #[derive(Serialize, Deserialize)]
 enum LossSearch {
-    Blocks {
-        after: Option<BlockId>,
-        in_files: bool,
-        in_snapshots: bool,
-    },
-    Snapshots {
-        after: Option<(Position, RowKey)>,
-        in_files: bool,
-    },
-    /// Only release 0.4.0 gives this out.
-    Files(TreeWalk),
-    /// Since format 5.
+    Blocks { after: Option<BlockId>, in_files: bool, in_snapshots: bool },
+    Snapshots { after: Option<(Position, RowKey)>, in_files: bool },
     Names(FileScan),
 }
 
@@ -107,7 +96,6 @@ impl LossFinder {
                     None => then_files(in_files),
                 }
             }
-            LossSearch::Files(_) => then_files(true),
             LossSearch::Names(scan) => {
                 scan.step(view, rows, |id| lost(id).is_some(), &mut found.files).map(LossSearch::Names)
             }

@@ -4,13 +4,12 @@
 
 use pactfs_types::op::Kind;
 use pactfs_types::{BlockId, FsPath, InodeId, PATH_BYTES_MAX};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::rows::DirEntry;
 use crate::rows::view::ReadView;
 
-/// Since format 4.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub struct TreeWalk {
     /// The folders that it is in, and last perhaps a file, each with its name. The first has its whole path.
     stack: Vec<(String, Visit)>,
@@ -18,8 +17,7 @@ pub struct TreeWalk {
     pub files: u64,
 }
 
-/// Since format 4.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 enum Visit {
     Folder { inode: InodeId, after: Option<String> },
     File { inode: InodeId, offset: u64 },

@@ -46,7 +46,7 @@ pub async fn see_through(client: &Client, mut request: block_manager::Request, b
     }
 }
 
-/// For what format 4 has added. An older coordinator could not even read the request.
+/// For what format 4 has added, which an earlier release could not open.
 pub async fn require_finalized(client: &Client, what: &str) -> Result<()> {
     // A namenode that is not the coordinator may be behind.
     client.datanodes().await?;

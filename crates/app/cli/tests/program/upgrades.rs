@@ -107,7 +107,7 @@ fn a_folder_whose_mark_is_lost_or_ruined_is_opened_and_marked_again() {
 }
 
 /// That release reads no mark. It refuses a folder whose label is not exactly its own, and a `cluster.toml` with a field
-/// that it does not know. `verify/first-upgrade` runs the release itself.
+/// that it does not know. `verify/upgrade-with-a-stop` runs the release itself.
 #[test]
 fn the_first_release_could_use_the_folders_until_they_are_finalized_and_no_longer() {
     let cluster = Cluster::stopped(small());

@@ -8,15 +8,14 @@ use std::path::PathBuf;
 use pactfs_client::{JoinConnection, SCRIPT_VARIABLE, ShortPath};
 use pactfs_host::Host;
 use pactfs_job_api::ScriptClient;
-use pactfs_job_api::scripts::{ScriptRequest, ScriptResponse, WorkerSize};
-use pactfs_types::{Error, ErrorKind, Format, Result};
+use pactfs_job_api::scripts::{ScriptRequest, ScriptResponse};
+use pactfs_types::{Error, Format, Formats, Result};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
-/// Each message is the body of a frame, in this encoding. The command may be of a later release than its worker.
-pub(super) const ENCODING: Format = Format(4);
+/// Each message is the body of a frame, in this encoding. The frame's own version refuses another release.
+pub(super) const ENCODING: Format = Formats::SPOKEN.newest;
 
-/// Since format 4.
 #[derive(Serialize, Deserialize)]
 pub(super) enum RunRequest {
     Scheduler(Box<ScriptRequest>),
@@ -24,11 +23,8 @@ pub(super) enum RunRequest {
     Begin,
     /// Answered by `Committed`.
     Commit,
-    /// As `Scheduler`, with a size of worker that its script's spec has, and this encoding leaves out. Since format 7.
-    SchedulerWithSize(Box<ScriptRequest>, WorkerSize),
 }
 
-/// Since format 4.
 #[derive(Serialize, Deserialize)]
 pub(super) enum RunResponse {
     Scheduler(ScriptResponse),
@@ -61,20 +57,7 @@ impl RunLink {
         ScriptClient::over(host, move |request| {
             let link = self.clone();
             async move {
-                let (mut connection, mut answer) = (link.connect().await?, None);
-                if let ScriptRequest::Submit { spec, .. } = &request
-                    && let Some(size) = spec.or_on_size
-                {
-                    // An older worker cannot read it.
-                    let sized =
-                        call(&mut connection, RunRequest::SchedulerWithSize(Box::new(request.clone()), size)).await;
-                    answer = Some(sized).filter(|it| !it.as_ref().is_err_and(|error| error.kind == ErrorKind::Invalid));
-                }
-                let answer = match answer {
-                    Some(answer) => answer,
-                    None => call(&mut connection, RunRequest::Scheduler(Box::new(request))).await,
-                };
-                match answer? {
+                match call(&mut link.connect().await?, RunRequest::Scheduler(Box::new(request))).await? {
                     RunResponse::Scheduler(response) => Ok(response),
                     _ => Err(unexpected()),
                 }

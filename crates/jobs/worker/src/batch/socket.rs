@@ -13,7 +13,7 @@ use bytes::Bytes;
 use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, WaryListener};
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
-use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest, WorkerSize};
+use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest};
 use pactfs_types::{Error, Result, TxnId, wire};
 use tokio::net::UnixListener;
 use tokio::sync::{Semaphore, watch};
@@ -121,8 +121,7 @@ impl Caller {
 
     async fn answer(&mut self, request: RunRequest) -> Result<RunResponse> {
         match request {
-            RunRequest::Scheduler(request) => self.ask_scheduler(*request, None).await,
-            RunRequest::SchedulerWithSize(request, size) => self.ask_scheduler(*request, Some(size)).await,
+            RunRequest::Scheduler(request) => self.ask_scheduler(*request).await,
             RunRequest::Begin => {
                 self.begin().await.inspect_err(|error| self.rights.trouble.note(error)).map(RunResponse::Begun)
             }
@@ -138,11 +137,10 @@ impl Caller {
         }
     }
 
-    async fn ask_scheduler(&self, mut request: ScriptRequest, size: Option<WorkerSize>) -> Result<RunResponse> {
-        if let ScriptRequest::Submit { spec, body, .. } = &mut request {
+    async fn ask_scheduler(&self, mut request: ScriptRequest) -> Result<RunResponse> {
+        if let ScriptRequest::Submit { body, .. } = &mut request {
             let ours = self.rights.processes.work_directory.folder();
             body.environment = body.environment.iter().filter_map(|entry| without(ours, entry)).collect();
-            spec.or_on_size = size;
         }
         self.rights.scheduler.call(request).await.map(RunResponse::Scheduler)
     }

@@ -20,7 +20,6 @@ use crate::txn_table;
 const AVOIDED_MAX: usize = 2048;
 
 impl Coordinator {
-    /// Workers of release 0.5.0 show no warrant here, so none is required until they have all gone.
     pub(super) async fn check_may_store(
         &self,
         peer: &Identity,
@@ -28,7 +27,6 @@ impl Coordinator {
         warrant: Option<&Warrant>,
     ) -> Result<(), Refusal> {
         if peer.role == Role::Worker
-            && (warrant.is_some() || ReadView::newest(&self.store).format_in_force() >= Some(Format(6)))
             && let Some(session) = self.sessions.get_own(txn.session, peer)?
         {
             let warranted = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant);
