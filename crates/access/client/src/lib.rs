@@ -72,6 +72,7 @@ pub use api::change::{Change, Staged, Stager};
 pub use api::client::Client;
 pub use api::diff::{Difference, Method, SnapshotDiff};
 pub use api::files::Files;
+pub use api::lister::{ListedPage, Lister};
 pub use api::looks::{Aspect, Look};
 pub use api::open_files::LockHolder;
 pub use api::pinned::PinnedFile;

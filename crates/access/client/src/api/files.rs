@@ -472,7 +472,7 @@ fn create(path: &FsPath, if_exists: IfExists) -> Op {
 }
 
 /// A name that sorts before `start`, with next to none in between. A listing leaves out the name that it starts after.
-fn shortly_before(start: &str) -> Option<String> {
+pub(super) fn shortly_before(start: &str) -> Option<String> {
     let mut name = (0..=NAME_BYTES_MAX).rev().find_map(|bytes| start.get(..bytes))?.to_owned();
     let last = name.pop()?;
     name.extend(('\0'..last).next_back());

@@ -10,6 +10,7 @@ pub mod client;
 pub mod diff;
 mod fields;
 pub mod files;
+pub mod lister;
 pub mod looks;
 pub mod open_files;
 pub mod pinned;

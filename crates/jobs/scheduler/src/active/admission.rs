@@ -29,7 +29,7 @@ use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
 use crate::ledger::publication::{self, Inherited};
 use crate::ledger::registry::JobContents;
-use crate::planning::inputs::Gathering;
+use crate::planning::inputs::{Gathering, InputError};
 use crate::planning::provenance::{self, compare_inputs};
 use crate::progress::JobProgress;
 
@@ -394,14 +394,14 @@ impl Active {
         }
         let submitter = self.submitter(submitter);
         let (mut gathering, mut room) = (Gathering::new(InputRules::Current), self.budget.reserve(&user.name).await);
-        for (input, &line) in spec.input.iter().zip(&lines.input).filter(|_| awaited.is_empty()) {
-            match gathering.add(&submitter, input, &mut room).await {
-                // Its mistakes will show when there is room to plan it.
-                Err(_) if room.was_turned_down() => break,
-                expanded => expanded.map_err(blame(line))?,
-            }
+        let inputs = if awaited.is_empty() { &spec.input[..] } else { &[] };
+        let (expanded, inherited) =
+            tokio::join!(gathering.add(&submitter, inputs, &mut room), publication::rehearse(&submitter, spec));
+        // Without room, its mistakes will show when there is room to plan it.
+        if let Some(InputError { input, error }) = expanded.err().filter(|_| !room.was_turned_down()) {
+            return Err(blame(lines.input[input])(error));
         }
-        let inherited = publication::rehearse(&submitter, spec).await.map_err(blame(lines.output))?;
+        let inherited = inherited.map_err(blame(lines.output))?;
         Ok(Checked { predecessors, awaited, inherited, left_out: gathering.finish().1, pass })
     }
 

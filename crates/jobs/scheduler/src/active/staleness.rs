@@ -161,16 +161,13 @@ impl Active {
         judge: impl FnOnce(InputFiles) -> T,
     ) -> Result<Result<T, String>> {
         let (mut gathering, mut room) = (Gathering::new(rules), self.budget.reserve(&caller.user.name).await);
-        for input in input {
-            match gathering.add(files, input, &mut room).await {
-                Err(error) if error.kind.ends_transaction() => return Err(Error::unavailable(error.message)),
-                Err(error) if room.was_turned_down() => {
-                    return Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")));
-                }
-                Err(error) => return Ok(Err(error.message)),
-                Ok(()) => {}
+        match gathering.add(files, input, &mut room).await.map_err(|it| it.error) {
+            Err(error) if error.kind.ends_transaction() => Err(Error::unavailable(error.message)),
+            Err(error) if room.was_turned_down() => {
+                Ok(Err(format!("its input may have changed, and cannot be checked now: {error}")))
             }
+            Err(error) => Ok(Err(error.message)),
+            Ok(()) => Ok(Ok(judge(gathering.finish().0))),
         }
-        Ok(Ok(judge(gathering.finish().0)))
     }
 }

@@ -3,14 +3,15 @@
 
 use std::path::{Path, PathBuf};
 
-use pactfs_client::{Client, Files};
+use futures::{StreamExt, TryStreamExt, stream};
+use pactfs_client::{Client, Files, ListedPage, Lister, Transaction};
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
 use pactfs_types::coding::Coding;
-use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, Removal, Stat};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Stat};
 use pactfs_types::site::link_destination;
 use pactfs_types::used_rows::digest;
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
@@ -25,6 +26,8 @@ use crate::planning::provenance::{InputDigest, Publication};
 const SET_GROUP_ID: u16 = 0o2000;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
+/// Links that are judged at once share their requests.
+const LINKS_AT_ONCE: usize = 64;
 
 /// The group that a set-group-id folder would have given to the output, had that been made in place.
 pub(crate) struct OutputGroup(pub String);
@@ -147,32 +150,8 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
 pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Result<()> {
     let machine_paths = OnceCell::new();
     let (now, output) = (submitter.consistent().await?, &job.spec.output);
-    let (mut unlisted, mut rehearsal) = (vec![(job.id.out(), output.clone(), None)], None);
-    let opening = submitter.begin().await?;
-    while let Some((folder, published, after)) = unlisted.pop() {
-        let mut page = now.list_page(&folder, after.clone(), Detail::Names).await;
-        // Tasks may leave folders that even their owner cannot list. It can open them, in a transaction that it never commits.
-        if page.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied) {
-            let change = AttributeChange { mode: Some(0o700), ..Default::default() };
-            unless_refused(opening.run(vec![Op::SetAttributes { path: folder.clone(), change }]).await)?;
-            page = opening.list_page(&folder, after, Detail::Names).await;
-        }
-        // The job may have ended.
-        let Some(page) = unless_refused(page)? else { continue };
-        let last = page.entries.last().filter(|_| page.more);
-        unlisted.extend(last.map(|last| (folder.clone(), published.clone(), Some(last.name.clone()))));
-        let mut links = Vec::new();
-        for entry in page.entries {
-            let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else { continue };
-            match entry.kind {
-                Kind::Symlink => links.push((path, lasting)),
-                Kind::Dir => unlisted.push((path, lasting, None)),
-                Kind::File | Kind::Fifo | Kind::Socket => {}
-            }
-        }
-        if links.is_empty() {
-            continue;
-        }
+    let (mut walk, mut rehearsal) = (OutputWalk::new(submitter, job).await?, None);
+    while let Some(links) = walk.next_links(&now).await? {
         let txn = match &mut rehearsal {
             Some(txn) => txn,
             None => {
@@ -184,27 +163,85 @@ pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Resu
                 rehearsal.insert(txn)
             }
         };
-        let ends = txn.run_steps(links.iter().map(|(_, link)| vec![Op::DeadEnd { path: link.clone() }]).collect());
-        for ((unpublished, link), end) in links.iter().zip(ends.await?) {
-            let Some(Answer::Path(end)) = unless_refused(end)?.and_then(|mut answers| answers.pop()) else { continue };
-            let is_there_now = unless_refused(now.stat(&end).await)?.is_some()
-                || unless_refused(now.stat(unpublished).await)?.is_some();
+        let (txn, now, machine_paths) = (&*txn, &now, &machine_paths);
+        let judge = async |unpublished: FsPath, link: FsPath, end: FsPath| {
+            let (at_end, through_link) = tokio::join!(now.stat(&end), now.stat(&unpublished));
+            let is_there_now = unless_refused(at_end)?.is_some() || unless_refused(through_link)?.is_some();
             if is_there_now && job.spec.replace {
                 return Err(Error::invalid(format!(
                     "{link:.200} is a link to {end:.200}, which publication replaces, so it would lead nowhere; \
                      copy what is to be kept of the old output"
                 )));
             }
-            let Some(paths) = machine_paths.get_or_try_init(|| read_machine_paths(&now, job)).await? else {
+            let is_sound = match machine_paths.get_or_try_init(|| read_machine_paths(now, job)).await? {
+                Some(paths) => leads_to_machine(txn, link.clone(), paths).await?,
                 // An older worker ran some task, so only a link within the output is known to be wrong.
-                if end.below(output).is_none() { continue } else { return Err(dangles(link, &end)) }
+                None => end.below(output).is_none(),
             };
-            if !leads_to_machine(txn, link.clone(), paths).await? {
-                return Err(dangles(link, &end));
+            if is_sound { Ok(()) } else { Err(dangles(&link, &end)) }
+        };
+        for links in links.chunks(PAGE_MAX as usize) {
+            let ends = txn.run_steps(links.iter().map(|(_, link)| vec![Op::DeadEnd { path: link.clone() }]).collect());
+            let mut judgements = Vec::new();
+            for ((unpublished, link), end) in links.iter().cloned().zip(ends.await?) {
+                if let Some(Answer::Path(end)) = unless_refused(end)?.and_then(|mut answers| answers.pop()) {
+                    judgements.push(judge(unpublished, link, end));
+                }
             }
+            stream::iter(judgements).buffered(LINKS_AT_ONCE).try_collect::<()>().await?;
         }
     }
     Ok(())
+}
+
+/// A search of a job's unpublished output for links. Each folder is tagged with the path that it will have.
+struct OutputWalk {
+    unlisted: Lister<FsPath>,
+    /// Tasks may leave folders that even their owner cannot list. It opens them in `opening`, which it never commits.
+    opened: Lister<FsPath>,
+    opening: Transaction,
+}
+
+impl OutputWalk {
+    async fn new(submitter: &Client, job: &Job) -> Result<Self> {
+        let (mut unlisted, opened) = (Lister::new(Detail::Names), Lister::new(Detail::Names));
+        unlisted.push(job.id.out(), job.spec.output.clone());
+        Ok(Self { unlisted, opened, opening: submitter.begin().await? })
+    }
+
+    /// Some more links, each with its path now and once published, or nothing at the end.
+    async fn next_links(&mut self, now: &Files) -> Result<Option<Vec<(FsPath, FsPath)>>> {
+        let mut links = Vec::new();
+        while links.is_empty() && !(self.unlisted.is_empty() && self.opened.is_empty()) {
+            let mut pages = self.unlisted.next_pages(now).await?;
+            let is_closed =
+                |page: &mut ListedPage<_>| page.entries.as_ref().is_err_and(|it| it.kind == ErrorKind::Denied);
+            let mut openings = Vec::new();
+            for ListedPage { folder, tag, .. } in pages.extract_if(.., is_closed) {
+                let change = AttributeChange { mode: Some(0o700), ..Default::default() };
+                openings.push(vec![Op::SetAttributes { path: folder.clone(), change }]);
+                self.opened.push(folder, tag);
+            }
+            if !openings.is_empty() {
+                self.opening.run_steps(openings).await?;
+            }
+            pages.extend(self.opened.next_pages(&self.opening).await?);
+            for ListedPage { folder, tag: published, entries } in pages {
+                // The job may have ended.
+                for entry in unless_refused(entries)?.unwrap_or_default() {
+                    let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else {
+                        continue;
+                    };
+                    match entry.kind {
+                        Kind::Symlink => links.push((path, lasting)),
+                        Kind::Dir => self.unlisted.push(path, lasting),
+                        Kind::File | Kind::Fifo | Kind::Socket => {}
+                    }
+                }
+            }
+        }
+        Ok(Some(links).filter(|links| !links.is_empty()))
+    }
 }
 
 fn dangles(link: &FsPath, end: &FsPath) -> Error {

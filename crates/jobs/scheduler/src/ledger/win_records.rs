@@ -37,8 +37,7 @@ pub(crate) async fn read_wins(
     let mut limit = FIRST_PAGE_RECORDS;
     loop {
         let Listing { entries, more } = read_page(files, &job.wins(), after, limit, Detail::StatsAndNotes).await?;
-        let largest = entries.iter().filter_map(|entry| Some(entry.note.as_ref()?.len())).max().unwrap_or(0);
-        limit = (PAGE_BYTES / largest.max(1)).clamp(1, PAGE_MAX as usize) as u32;
+        limit = limit_after(&entries);
         for entry in &entries {
             if let Some(task) = task_of(entry, job, maps) {
                 let mut win = Win::from_note(entry.note.as_deref().unwrap_or_default())?;
@@ -119,10 +118,10 @@ pub(super) async fn read_unknown_wins(
 
 /// The digest of each of its tasks' [`Win::machine_paths`], unless some task's are unknown.
 pub(super) async fn read_machine_paths(files: &Files, job: &Job) -> Result<Option<FxHashSet<u64>>> {
-    let (mut paths, mut after) = (FxHashSet::default(), None);
+    let (mut paths, mut after, mut limit) = (FxHashSet::default(), None, FIRST_PAGE_RECORDS);
     loop {
-        let Listing { entries, more } =
-            read_page(files, &job.wins(), after, FIRST_PAGE_RECORDS, Detail::StatsAndNotes).await?;
+        let Listing { entries, more } = read_page(files, &job.wins(), after, limit, Detail::StatsAndNotes).await?;
+        limit = limit_after(&entries);
         for entry in entries.iter().filter(|entry| task_of(entry, job, TASKS_MAX).is_some()) {
             let Some(own) = Win::from_note(entry.note.as_deref().unwrap_or_default())?.machine_paths else {
                 return Ok(None);
@@ -143,6 +142,12 @@ pub(crate) fn require_none_missing(records: usize) -> Result<()> {
             "the commits of {records} of its finished tasks are gone, as after a rollback of the namenodes; run it again"
         ))),
     }
+}
+
+/// How many records to ask for after a page like this one.
+fn limit_after(entries: &[Entry]) -> u32 {
+    let largest = entries.iter().filter_map(|entry| Some(entry.note.as_ref()?.len())).max().unwrap_or(0);
+    (PAGE_BYTES / largest.max(1)).clamp(1, PAGE_MAX as usize) as u32
 }
 
 async fn read_page(

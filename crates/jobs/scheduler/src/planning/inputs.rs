@@ -2,14 +2,17 @@
 //!
 //! A symbolic link stands for what it points at. Nothing is left out in silence, so a link to nothing or a loop of links
 //! is an error, and the submitter is told of hidden names in a folder and of further paths to the same file.
+//!
+//! All entries are expanded together, and each request asks about many paths. So the round trips grow with the depth of the
+//! input, and only slowly with its size.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pactfs_client::Files;
+use pactfs_client::{Files, ListedPage, Lister};
 use pactfs_job_api::job::{InputRules, SKIPPED};
 use pactfs_job_api::spec::Glob;
-use pactfs_types::op::{Detail, Kind, Stat};
+use pactfs_types::op::{Answer, Detail, Kind, Op, Stat};
 use pactfs_types::site::{Site, link_destination};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
@@ -20,6 +23,9 @@ use super::budget::{TaskReservation, weight};
 const WAYS_MAX: usize = 64;
 /// The most paths that a warning names, for each reason to leave a path out.
 const PATHS_NAMED_MAX: usize = 10;
+/// So many stats fit in one answer, even with the longest links.
+const STATS_AT_ONCE: usize = 2048;
+const GLOB_MARKS: [char; 3] = ['*', '?', '['];
 
 /// What planning needs of a [`Stat`].
 #[derive(Clone, Copy)]
@@ -40,10 +46,42 @@ impl From<Stat> for InputNode {
     }
 }
 
-impl InputNode {
-    fn within(self, folder: InputNode) -> Self {
-        Self { is_beyond_link: self.is_beyond_link || folder.is_beyond_link, ..self }
+/// How the walk has come to a path.
+#[derive(Clone, Copy)]
+struct Way {
+    /// The number of the entry of `input` that it began at.
+    input: usize,
+    is_beyond_link: bool,
+}
+
+/// A name that the walk has taken in.
+struct Reached {
+    path: FsPath,
+    node: InputNode,
+    input: usize,
+}
+
+impl Reached {
+    /// The way to the names in it.
+    fn way(&self) -> Way {
+        Way { input: self.input, is_beyond_link: self.node.is_beyond_link }
     }
+}
+
+/// An error, with the number of the entry of `input` that it is about. One that is about none has the first.
+pub(crate) struct InputError {
+    pub input: usize,
+    pub error: Error,
+}
+
+impl From<Error> for InputError {
+    fn from(error: Error) -> Self {
+        Self { input: 0, error }
+    }
+}
+
+fn about(input: usize) -> impl Fn(Error) -> InputError {
+    move |error| InputError { input, error }
 }
 
 pub(crate) type InputFiles = BTreeMap<FsPath, InputNode>;
@@ -61,38 +99,51 @@ impl Gathering {
         Self { rules, found: InputFiles::new(), hidden: Mentions::default(), skipped: Mentions::default() }
     }
 
-    /// It is an error if `input` stands for no file. FIFOs and sockets are passed over.
-    pub async fn add(&mut self, files: &Files, input: &FsPath, room: &mut TaskReservation) -> Result<()> {
+    /// It is an error if one of `inputs` stands for no file. FIFOs and sockets are passed over.
+    pub async fn add(
+        &mut self,
+        files: &Files,
+        inputs: &[FsPath],
+        room: &mut TaskReservation,
+    ) -> Result<(), InputError> {
         let mut walk = InputWalk { files, room };
         // A name that exists means itself, even if it looks like a glob.
-        let mut unvisited = match walk.find(input).await? {
-            Some(node) => vec![(input.clone(), node)],
-            None => walk.match_glob(input).await?,
-        };
-        let (mut visits, mut has_matched, hidden_before) = (Visits::default(), false, self.hidden.count);
-        let takes_skipped = self.rules != InputRules::WithoutSkipped || input.name() == Some(SKIPPED);
-        while let Some((path, node)) = unvisited.pop() {
-            if node.kind == Kind::File && !takes_skipped && path.name() == Some(SKIPPED) {
-                self.skipped.add(format_args!("{path}"));
-            } else if node.kind == Kind::File {
-                self.found.insert(path, node);
-                has_matched = true;
-            } else if node.kind == Kind::Dir && visits.enter(&path, node)? {
-                let is_wanted = |name: &str| {
-                    let is_left_out = name.starts_with('.') && self.rules != InputRules::FirstRelease;
-                    if is_left_out {
-                        self.hidden.add(format_args!("{}/{name}", path.as_str().trim_end_matches('/')));
-                    }
-                    !is_left_out
-                };
-                unvisited.extend(walk.children(&path, node, "", is_wanted).await?);
+        let named = inputs.iter().enumerate().map(|(input, path)| (path.clone(), Way { input, is_beyond_link: false }));
+        let (mut reached, globs) = walk.find(named.collect()).await?;
+        for (glob, Way { input, .. }) in globs {
+            reached.extend(walk.match_glob(&glob, input).await.map_err(|it| about(input)(it.error))?);
+        }
+        let (mut visits, mut unlisted) = (Visits::default(), Lister::new(Detail::Stats));
+        let (mut has_matched, mut has_hidden) = (vec![false; inputs.len()], vec![false; inputs.len()]);
+        loop {
+            for it in reached {
+                let takes_skipped =
+                    self.rules != InputRules::WithoutSkipped || inputs[it.input].name() == Some(SKIPPED);
+                if it.node.kind == Kind::File && !takes_skipped && it.path.name() == Some(SKIPPED) {
+                    self.skipped.add(format_args!("{}", it.path));
+                } else if it.node.kind == Kind::File {
+                    self.found.insert(it.path, it.node);
+                    has_matched[it.input] = true;
+                } else if visits.enter(&it)? {
+                    unlisted.push(it.path.clone(), it.way());
+                }
             }
+            if unlisted.is_empty() {
+                break;
+            }
+            let is_wanted = |folder: &FsPath, way: Way, name: &str| {
+                let is_left_out = name.starts_with('.') && self.rules != InputRules::FirstRelease;
+                if is_left_out {
+                    self.hidden.add(format_args!("{}/{name}", folder.as_str().trim_end_matches('/')));
+                    has_hidden[way.input] = true;
+                }
+                !is_left_out
+            };
+            reached = walk.children(&mut unlisted, is_wanted).await?;
         }
-        if has_matched {
-            return Ok(());
-        }
-        let but = if self.hidden.count > hidden_before { ", but for names that begin with a dot" } else { "" };
-        Err(Error::not_found(format!("the input {input} matches no file{but}")))
+        let Some(input) = has_matched.iter().position(|has_matched| !has_matched) else { return Ok(()) };
+        let but = if has_hidden[input] { ", but for names that begin with a dot" } else { "" };
+        Err(about(input)(Error::not_found(format!("the input {} matches no file{but}", inputs[input]))))
     }
 
     /// The files, and what the submitter is to be told of those that were left out.
@@ -168,13 +219,27 @@ pub(crate) async fn first_within<'a>(
         exists => _ = exists?,
     }
     let mut links = Links { files, site: files.site().await?, targets: FxHashMap::default() };
-    let output = links.resolve(&parent, true, None).await?.join(name)?;
-    for (path, file) in found {
-        if links.resolve(path, file.is_linked, Some(&output)).await? == output {
-            return Ok(Some(path));
+    let output = links.resolve_all(&[(&parent, true)], None).await?.remove(0).join(name)?;
+    let found = Vec::from_iter(found.iter().map(|(path, file)| (path, file.is_linked)));
+    for paths in found.chunks(STATS_AT_ONCE) {
+        if let Some(nth) = links.resolve_all(paths, Some(&output)).await?.iter().position(|real| *real == output) {
+            return Ok(Some(paths[nth].0));
         }
     }
     Ok(None)
+}
+
+/// The stat of each path, with few requests.
+async fn stat_all(files: &Files, paths: Vec<&FsPath>, follow: bool) -> Result<Vec<Result<Stat>>> {
+    let mut stats = Vec::with_capacity(paths.len());
+    for paths in paths.chunks(STATS_AT_ONCE) {
+        let steps = paths.iter().map(|&path| vec![Op::Stat { path: path.clone(), follow }]).collect();
+        stats.extend(files.run_steps(steps).await?.into_iter().map(|answers| match answers?.pop() {
+            Some(Answer::Stat(stat)) => Ok(stat),
+            _ => Err(Error::unavailable("an answer is missing")),
+        }));
+    }
+    Ok(stats)
 }
 
 /// What is known of the links in one snapshot.
@@ -184,9 +249,35 @@ struct Links<'a> {
     targets: FxHashMap<FsPath, Option<String>>,
 }
 
+enum Resolution {
+    Real(FsPath),
+    /// It cannot go on without knowing whether this is a link.
+    Lacks(FsPath),
+}
+
 impl Links<'_> {
-    /// The path without links, or `stop` if it leads through that. It must exist, and so has no loop.
-    async fn resolve(&mut self, path: &FsPath, may_end_in_link: bool, stop: Option<&FsPath>) -> Result<FsPath> {
+    /// Each path without links, or `stop` if it leads through that. Each comes with whether it may end in a link.
+    async fn resolve_all(&mut self, paths: &[(&FsPath, bool)], stop: Option<&FsPath>) -> Result<Vec<FsPath>> {
+        loop {
+            let (mut resolved, mut lacking) = (Vec::new(), BTreeSet::new());
+            for &(path, may_end_in_link) in paths {
+                match self.resolve(path, may_end_in_link, stop)? {
+                    Resolution::Real(real) => resolved.push(real),
+                    Resolution::Lacks(path) => _ = lacking.insert(path),
+                }
+            }
+            if lacking.is_empty() {
+                return Ok(resolved);
+            }
+            let stats = stat_all(self.files, lacking.iter().collect(), false).await?;
+            for (path, stat) in lacking.into_iter().zip(stats) {
+                self.targets.insert(path, stat?.target);
+            }
+        }
+    }
+
+    /// The path must exist, and so has no loop.
+    fn resolve(&self, path: &FsPath, may_end_in_link: bool, stop: Option<&FsPath>) -> Result<Resolution> {
         let (mut real, mut names) = (FsPath::root(), Vec::from_iter(path.names().rev().map(str::to_owned)));
         while let Some(name) = names.pop().filter(|_| Some(&real) != stop) {
             let next = match &name[..] {
@@ -195,112 +286,157 @@ impl Links<'_> {
                 name => real.join(name)?,
             };
             let is_plain = Some(&next) == stop || (names.is_empty() && !may_end_in_link);
-            match if is_plain { None } else { self.target(&next).await? } {
-                Some(target) => {
-                    let target = link_destination(self.site.as_ref(), &target);
+            match if is_plain { Some(&None) } else { self.targets.get(&next) } {
+                Some(Some(target)) => {
+                    let target = link_destination(self.site.as_ref(), target);
                     names.extend(target.rsplit('/').map(str::to_owned));
                     real = if target.starts_with('/') { FsPath::root() } else { real };
                 }
-                None => real = next,
+                Some(None) => real = next,
+                None => return Ok(Resolution::Lacks(next)),
             }
         }
-        Ok(real)
-    }
-
-    async fn target(&mut self, path: &FsPath) -> Result<Option<String>> {
-        if !self.targets.contains_key(path) {
-            self.targets.insert(path.clone(), self.files.lstat(path).await?.target);
-        }
-        Ok(self.targets[path].clone())
+        Ok(Resolution::Real(real))
     }
 }
 
 impl InputWalk<'_> {
-    async fn match_glob(&mut self, glob: &FsPath) -> Result<Vec<(FsPath, InputNode)>> {
-        let mut matches = vec![(FsPath::root(), InputNode::from(self.files.stat(&FsPath::root()).await?))];
-        for part in glob.names() {
-            let mistaken = |why| Error::invalid(format!("{glob} is a mistaken glob: {why}"));
-            let (mut folders, mut visits) = (std::mem::take(&mut matches), Visits::default());
-            while let Some((folder, node)) = folders.pop() {
-                if node.kind != Kind::Dir || !visits.enter(&folder, node)? {
-                    continue;
-                }
-                if part == "**" {
-                    let children = self.children(&folder, node, "", |name| !name.starts_with('.')).await?;
-                    folders.extend(children.into_iter().filter(|(_, child)| child.kind == Kind::Dir));
-                    matches.push((folder, node));
-                } else if let Some(child) = self.find(&join(&folder, part)?).await? {
-                    matches.push((folder.join(part)?, child.within(node)));
-                } else if part.contains(['*', '?', '[']) {
-                    let pattern = Glob::new(part).map_err(mistaken)?;
-                    let start = Glob::literal_start(part);
-                    matches.extend(self.children(&folder, node, start, |name| pattern.matches(name)).await?);
-                }
-            }
+    async fn match_glob(&mut self, glob: &FsPath, input: usize) -> Result<Vec<Reached>, InputError> {
+        if !glob.as_str().contains(GLOB_MARKS) {
+            return Ok(Vec::new());
         }
-        matches.retain(|(_, node)| node.kind == Kind::Dir || !glob.must_be_folder());
+        let root = self.files.stat(&FsPath::root()).await?;
+        let mut matches = vec![Reached { path: FsPath::root(), node: root.into(), input }];
+        for part in glob.names() {
+            let folders = std::mem::take(&mut matches);
+            matches =
+                if part == "**" { self.descend(folders).await? } else { self.match_part(folders, glob, part).await? };
+        }
+        matches.retain(|it| it.node.kind == Kind::Dir || !glob.must_be_folder());
         Ok(matches)
     }
 
-    /// Reads only the range of names that begin with `start`.
+    /// The folders among `reached`, and all folders below those that are not hidden.
+    async fn descend(&mut self, mut reached: Vec<Reached>) -> Result<Vec<Reached>, InputError> {
+        let (mut folders, mut visits, mut unlisted) = (Vec::new(), Visits::default(), Lister::new(Detail::Stats));
+        loop {
+            for it in reached {
+                if visits.enter(&it)? {
+                    unlisted.push(it.path.clone(), it.way());
+                    folders.push(it);
+                }
+            }
+            if unlisted.is_empty() {
+                return Ok(folders);
+            }
+            reached = self.children(&mut unlisted, |_, _, name| !name.starts_with('.')).await?;
+        }
+    }
+
+    /// What one `part` of a glob matches in the folders among `reached`.
+    async fn match_part(
+        &mut self,
+        reached: Vec<Reached>,
+        glob: &FsPath,
+        part: &str,
+    ) -> Result<Vec<Reached>, InputError> {
+        let (mut visits, mut literal) = (Visits::default(), Vec::new());
+        for it in reached {
+            if visits.enter(&it)? {
+                literal.push((join(&it.path, part)?, it.way()));
+            }
+        }
+        let (mut matches, absent) = self.find(literal).await?;
+        if absent.is_empty() || !part.contains(GLOB_MARKS) {
+            return Ok(matches);
+        }
+        let pattern = Glob::new(part).map_err(|why| Error::invalid(format!("{glob} is a mistaken glob: {why}")))?;
+        let mut unlisted = Lister::starting(Glob::literal_start(part), Detail::Stats);
+        absent.into_iter().for_each(|(path, way)| unlisted.push(path.parent().expect("it was joined"), way));
+        while !unlisted.is_empty() {
+            matches.extend(self.children(&mut unlisted, |_, _, name| pattern.matches(name)).await?);
+        }
+        Ok(matches)
+    }
+
+    /// Takes in the wanted names of the next pages of `unlisted`.
     async fn children(
         &mut self,
-        folder: &FsPath,
-        parent: InputNode,
-        start: &str,
-        mut is_wanted: impl FnMut(&str) -> bool,
-    ) -> Result<Vec<(FsPath, InputNode)>> {
-        let (mut children, mut after) = (Vec::new(), None);
-        loop {
-            let page = self.files.list_page_starting(folder, start, after, Detail::Stats).await?;
-            after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
-            for entry in page.entries.into_iter().filter(|entry| is_wanted(&entry.name)) {
-                let path = join(folder, &entry.name)?;
-                let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;
-                children.push((path.clone(), self.follow(&path, stat).await?.within(parent)));
-            }
-            if after.is_none() {
-                return Ok(children);
+        unlisted: &mut Lister<Way>,
+        mut is_wanted: impl FnMut(&FsPath, Way, &str) -> bool,
+    ) -> Result<Vec<Reached>, InputError> {
+        let mut names = Vec::new();
+        for ListedPage { folder, tag: way, entries } in unlisted.next_pages(self.files).await? {
+            for entry in entries.map_err(about(way.input))? {
+                if is_wanted(&folder, way, &entry.name) {
+                    let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;
+                    names.push((join(&folder, &entry.name).map_err(about(way.input))?, way, stat));
+                }
             }
         }
+        self.follow(names).await
     }
 
-    async fn find(&mut self, path: &FsPath) -> Result<Option<InputNode>> {
-        match self.files.lstat(path).await {
-            Err(error) if is_absence(&error) => Ok(None),
-            stat => self.follow(path, stat?).await.map(Some),
+    /// Takes in those of `paths` that exist, and returns the others second.
+    async fn find(&mut self, paths: Vec<(FsPath, Way)>) -> Result<(Vec<Reached>, Vec<(FsPath, Way)>), InputError> {
+        let (mut reached, mut absent) = (Vec::new(), Vec::new());
+        for paths in paths.chunks(STATS_AT_ONCE) {
+            let stats = stat_all(self.files, paths.iter().map(|(path, _)| path).collect(), false).await?;
+            let mut names = Vec::new();
+            for ((path, way), stat) in paths.iter().cloned().zip(stats) {
+                match stat {
+                    Err(error) if is_absence(&error) => absent.push((path, way)),
+                    stat => names.push((path, way, stat.map_err(about(way.input))?)),
+                }
+            }
+            reached.extend(self.follow(names).await?);
         }
+        Ok((reached, absent))
     }
 
-    /// Takes the name that `stat` describes into the walk.
-    async fn follow(&mut self, path: &FsPath, stat: Stat) -> Result<InputNode> {
-        self.room.grow(weight(path.as_str().len()))?;
-        let Some(target) = &stat.target else { return Ok(stat.into()) };
-        match self.files.stat(path).await {
-            Err(error) if is_absence(&error) => {
-                Err(Error::not_found(format!("the input {path} is a link to {target}, which does not exist")))
-            }
-            found => found.map(|stat| InputNode { is_linked: true, is_beyond_link: true, ..stat.into() }),
+    /// Takes these names into the walk. A link stands for what it points at.
+    async fn follow(&mut self, names: Vec<(FsPath, Way, Stat)>) -> Result<Vec<Reached>, InputError> {
+        for (path, way, _) in &names {
+            self.room.grow(weight(path.as_str().len())).map_err(about(way.input))?;
         }
+        let links = names.iter().filter(|(.., stat)| stat.target.is_some()).map(|(path, ..)| path).collect();
+        let mut destinations = stat_all(self.files, links, true).await?.into_iter();
+        let take_in = |(path, Way { input, is_beyond_link }, stat): (FsPath, Way, Stat)| {
+            let node = match stat.target.as_ref().and_then(|target| Some((target, destinations.next()?))) {
+                None => InputNode { is_beyond_link, ..stat.into() },
+                Some((_, Ok(found))) => InputNode { is_linked: true, is_beyond_link: true, ..found.into() },
+                Some((target, Err(error))) if is_absence(&error) => {
+                    let why = format!("the input {path} is a link to {target}, which does not exist");
+                    return Err(about(input)(Error::not_found(why)));
+                }
+                Some((_, Err(error))) => return Err(about(input)(error)),
+            };
+            Ok(Reached { path, node, input })
+        };
+        names.into_iter().map(take_in).collect()
     }
 }
 
-/// The paths by which a walk has reached each folder.
+/// The paths by which a walk has reached each folder, from each entry of `input`.
 #[derive(Default)]
-struct Visits(FxHashMap<InodeId, Vec<FsPath>>);
+struct Visits(FxHashMap<(usize, InodeId), Vec<FsPath>>);
 
 impl Visits {
-    /// Returns false if the walk has been there by this very path.
-    fn enter(&mut self, path: &FsPath, folder: InputNode) -> Result<bool> {
-        let ways = self.0.entry(folder.inode).or_default();
+    /// Returns false if it is no folder, or the walk has been there by this very path.
+    fn enter(&mut self, Reached { path, node, input }: &Reached) -> Result<bool, InputError> {
+        if node.kind != Kind::Dir {
+            return Ok(false);
+        }
+        let ways = self.0.entry((*input, node.inode)).or_default();
         if ways.contains(path) {
             return Ok(false);
         }
+        let refused = |why| Err(about(*input)(Error::invalid(why)));
         if let Some(ancestor) = ways.iter().find(|way| path.below(way).is_some()) {
-            return Err(Error::invalid(format!("the input has a loop of links: {path} leads back to {ancestor}")));
+            return refused(format!("the input has a loop of links: {path} leads back to {ancestor}"));
         }
         if ways.len() == WAYS_MAX {
-            return Err(Error::invalid(format!("the input reaches one folder through too many links, as {path}")));
+            return refused(format!("the input reaches one folder through too many links, as {path}"));
         }
         ways.push(path.clone());
         Ok(true)

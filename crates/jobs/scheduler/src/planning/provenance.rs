@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use pactfs_client::Files;
+use pactfs_client::{Files, ListedPage, Lister};
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{JobId, TaskId};
 use pactfs_job_api::win::Win;
@@ -89,21 +89,24 @@ impl Provenance {
             Ok(top) if top.changed > self.published_at => return changed(output),
             Ok(_) => {}
         }
-        let mut unlisted = vec![(output.clone(), None)];
-        while let Some((folder, after)) = unlisted.pop() {
-            let page = match files.list_page(&folder, after, Detail::Stats).await {
-                // Tasks may leave folders that even their owner cannot list.
-                Err(error) if error.kind == ErrorKind::Denied => continue,
-                page => page?,
-            };
-            unlisted
-                .extend(page.entries.last().filter(|_| page.more).map(|it| (folder.clone(), Some(it.name.clone()))));
-            for entry in page.entries {
-                let path = folder.join(&entry.name)?;
-                if entry.stat.is_some_and(|stat| stat.changed > self.published_at) {
-                    return changed(&path);
+        let mut unlisted = Lister::new(Detail::Stats);
+        unlisted.push(output.clone(), ());
+        while !unlisted.is_empty() {
+            for ListedPage { folder, entries, .. } in unlisted.next_pages(files).await? {
+                let entries = match entries {
+                    // Tasks may leave folders that even their owner cannot list.
+                    Err(error) if error.kind == ErrorKind::Denied => continue,
+                    entries => entries?,
+                };
+                for entry in entries {
+                    let path = folder.join(&entry.name)?;
+                    if entry.stat.is_some_and(|stat| stat.changed > self.published_at) {
+                        return changed(&path);
+                    }
+                    if entry.kind == Kind::Dir {
+                        unlisted.push(path, ());
+                    }
                 }
-                unlisted.extend((entry.kind == Kind::Dir).then_some((path, None)));
             }
         }
         Ok(None)

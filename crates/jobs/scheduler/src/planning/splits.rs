@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::{Client, FileRange, Files};
 use pactfs_host::Host;
 use pactfs_job_api::job::InputRules;
@@ -13,15 +14,16 @@ use pactfs_job_api::protocol::Input;
 use pactfs_job_api::spec::{InputFormat, Spec};
 use pactfs_records::{HEAD_BYTES, Split, plan_splits, plan_splits_of_first_release};
 use pactfs_types::op::{Answer, Op};
-use pactfs_types::{Error, FsPath, InodeId, Result};
+use pactfs_types::{Error, FsPath, InodeId, NodeName, Result};
 use rustc_hash::FxHashMap;
 
 use super::budget::{TaskReservation, weight};
-use super::inputs::{self, Gathering, InputFiles};
+use super::inputs::{self, Gathering, InputFiles, InputNode};
 use super::lists;
 
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
+const LOCATING_BATCHES_AT_ONCE: usize = 8;
 /// The most bytes in all of a job's files in the format `each-line`, packed or not. The scheduler reads them itself.
 const LIST_BYTES_MAX: usize = 32 << 20;
 
@@ -101,9 +103,7 @@ impl SplitPlanner<'_> {
     /// Also gives what the submitter is to be told of files that were left out.
     pub async fn find_inputs(&mut self) -> Result<(InputFiles, Option<String>)> {
         let mut gathering = Gathering::new(self.rules);
-        for input in &self.spec.input {
-            gathering.add(&self.files, input, self.room).await?;
-        }
+        gathering.add(&self.files, &self.spec.input, self.room).await.map_err(|it| it.error)?;
         let (found, left_out) = gathering.finish();
         if let Some(left_out) = &left_out {
             self.note_difference(left_out)?;
@@ -193,8 +193,12 @@ impl SplitPlanner<'_> {
 
     async fn cut_into_lines(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
         let (mut tasks, mut bytes_left) = (Vec::new(), LIST_BYTES_MAX);
-        for (path, file) in found {
-            let stored = self.files.read_range(path, 0, bytes_left as u64 + 1).await?;
+        let (files, mut read) = (Vec::from_iter(found), Vec::new().into_iter());
+        for (nth, &(path, file)) in files.iter().enumerate() {
+            if read.len() == 0 {
+                read = self.read_lists(&files[nth..], bytes_left as u64 + 1).await?.into_iter();
+            }
+            let stored = read.next().ok_or_else(|| Error::unavailable("an answer is missing"))??;
             let stored_bytes = stored.len();
             let text = self.host.blocking(move || unpack(&stored, bytes_left)).await;
             let text = text.map_err(|why| Error::invalid(format!("{path} cannot be a list of tasks: {why}")))?;
@@ -218,6 +222,17 @@ impl SplitPlanner<'_> {
         Ok(tasks)
     }
 
+    /// Reads the first of `files`, and as many more as `bytes_max` has room for. The last may be cut short.
+    async fn read_lists(&self, files: &[(&FsPath, &InputNode)], mut bytes_max: u64) -> Result<Vec<Result<Bytes>>> {
+        let ranges = Vec::from_iter(files.iter().take(BATCH).map_while(|&(path, file)| {
+            let range =
+                (bytes_max > 0).then(|| FileRange { path: path.clone(), offset: 0, length: bytes_max.min(file.size) });
+            bytes_max = bytes_max.saturating_sub(file.size);
+            range
+        }));
+        self.files.read_many(&ranges).await
+    }
+
     pub async fn find_hosts(&self, tasks: &mut [MapTask]) -> Result<()> {
         if self.spec.format == InputFormat::EachLine {
             return Ok(());
@@ -228,19 +243,22 @@ impl SplitPlanner<'_> {
             tasks.iter_mut().for_each(|task| task.hosts = vec![first.clone()]);
             return Ok(());
         }
-        for tasks in tasks.chunks_mut(BATCH) {
-            let middle = |task: &MapTask| match task.part {
-                InputPart::Split(split) => split.start.midpoint(split.end),
-                InputPart::Name | InputPart::Line(_) => task.bytes / 2,
-            };
-            let locate = |task: &MapTask| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }];
-            let steps = tasks.iter().map(locate).collect();
-            for (answers, task) in self.files.run_steps(steps).await?.into_iter().zip(tasks) {
-                // A task that is given only a name need not be able to read the file.
-                if let Ok([Answer::Located(located)]) = answers.as_deref() {
-                    let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
-                    task.hosts = holders.filter_map(|datanode| hosts.get(datanode).cloned()).collect();
-                }
+        let batches = Vec::from_iter(tasks.chunks_mut(BATCH).map(|tasks| self.locate(tasks, &hosts)));
+        stream::iter(batches).buffer_unordered(LOCATING_BATCHES_AT_ONCE).try_collect().await
+    }
+
+    async fn locate(&self, tasks: &mut [MapTask], hosts: &FxHashMap<NodeName, Arc<str>>) -> Result<()> {
+        let middle = |task: &MapTask| match task.part {
+            InputPart::Split(split) => split.start.midpoint(split.end),
+            InputPart::Name | InputPart::Line(_) => task.bytes / 2,
+        };
+        let locate = |task: &MapTask| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }];
+        let steps = tasks.iter().map(locate).collect();
+        for (answers, task) in self.files.run_steps(steps).await?.into_iter().zip(tasks) {
+            // A task that is given only a name need not be able to read the file.
+            if let Ok([Answer::Located(located)]) = answers.as_deref() {
+                let holders = located.blocks.iter().flat_map(|block| &block.datanodes);
+                task.hosts = holders.filter_map(|datanode| hosts.get(datanode).cloned()).collect();
             }
         }
         Ok(())
