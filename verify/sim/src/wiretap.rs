@@ -39,7 +39,7 @@ pub enum Moment {
     BlockCall,
     /// A worker tells of its attempts.
     Report,
-    /// Any answer of a scheduler's.
+    /// Any message of a scheduler's.
     Orders,
     /// A request or an answer between workers.
     Fetch,
@@ -240,8 +240,11 @@ impl Wiretap {
 }
 
 fn hear_worker(passage: &Passage<'_>) -> Option<Moment> {
+    if pactfs_net::is_of_stream(passage.frame) {
+        let report: protocol::Report = Formats::KNOWN.newest.decode(&passage.frame.head).expect("workers send reports");
+        return (!report.news.updates.is_empty()).then_some(Moment::Report);
+    }
     match Formats::KNOWN.newest.decode(&passage.frame.head).expect("schedulers are sent requests") {
-        protocol::Request::Report { .. } => Some(Moment::Report),
         protocol::Request::WantSaved { .. } | protocol::Request::Saved { .. } => Some(Moment::Saving),
         _ => None,
     }

@@ -27,6 +27,7 @@ mod shared_port;
 mod shares;
 #[expect(unsafe_code, reason = "it sets a socket's low-water mark")]
 mod socket;
+mod stream;
 mod tls;
 mod visitor;
 mod vital;
@@ -42,6 +43,7 @@ pub use pass::BadPass;
 pub use revocation::{REVOCATIONS_HOLD_TIME, RevocationList};
 pub use server::{Call, Caller, Reply, serve};
 pub use shared_port::SharedPort;
+pub use stream::{Stream, divert_streams, is_of_stream};
 pub use tls::{TlsNetwork, prepare_thread_for_exit};
 pub use visitor::{Approach, ByteStream, Visitor};
 pub use vital::vital;

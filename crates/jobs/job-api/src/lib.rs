@@ -25,7 +25,7 @@
 //! | [`job`], [`win`], [`runs`] | what the scheduler and workers agree on: a job's folders, and its tasks' results |
 //! | [`record`] | the format of the scheduler's records |
 //! | [`reads`] | what tasks saw, and whether that has changed since |
-//! | [`protocol`], [`link`] | the requests that a scheduler answers, and finding the active one |
+//! | [`protocol`], [`link`], [`worker_stream`] | the messages that a scheduler takes, finding the active one, and a worker's stream to it |
 //! | [`scripts`], `script_client` | batch scripts, which are a light kind of task |
 //! | [`failpoint`] | holding a node at a chosen step, for tests |
 
@@ -52,6 +52,7 @@ pub mod scripts;
 pub mod spec;
 pub mod submission;
 pub mod win;
+pub mod worker_stream;
 
 pub use cancellation::cancel_without_scheduler;
 pub use client::JobClient;
@@ -61,7 +62,7 @@ pub use protocol::SchedulerTimeouts;
 pub use queues::Wait;
 pub use report::{
     AttemptOutcome, AttemptReport, Interruption, JobCounters, JobState, JobStatus, Origin, Rival, SchedulerStatus,
-    ScriptCounts, Stage, StageStatus, UserStatus, Waste, WorkerSickness, WorkerStatus,
+    ScriptCounts, Stage, StageStatus, UserStatus, Waste, WorkerMessages, WorkerSickness, WorkerStatus,
 };
 pub use resources::Resources;
 pub use script_client::ScriptClient;

@@ -10,12 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::select_all;
 use pactfs_host::{Host, Network};
-use pactfs_net::{CallError, Channel};
+use pactfs_net::{CallError, Channel, Stream};
 use pactfs_types::config::Roster;
 use pactfs_types::{Backoff, Error, Role};
 use tokio::sync::Notify;
 
-use crate::protocol::{Refusal, Request, Response, SILENCE_MAX, Scheduling};
+use crate::protocol::{Enrol, Refusal, Request, Response, SILENCE_MAX, Scheduling};
+use crate::worker_stream::WorkerStream;
 
 /// The others are left alone for this long, which is longer than a working scheduler holds a request.
 const HEAD_START: Duration = Duration::from_millis(400);
@@ -23,6 +24,7 @@ const RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(10), max: 
 
 pub struct SchedulerLink {
     host: Host,
+    network: Arc<dyn Network>,
     channels: Vec<Channel<Scheduling>>,
     /// The one that last answered as the active scheduler, or else the next to try.
     favourite: AtomicUsize,
@@ -31,7 +33,12 @@ pub struct SchedulerLink {
 impl SchedulerLink {
     pub fn new(host: &Host, network: &Arc<dyn Network>, roster: &Roster) -> Self {
         let channels = roster.schedulers.iter().map(|at| Channel::new(host, network, &at.addr, Role::Scheduler));
-        Self { host: host.clone(), channels: channels.collect(), favourite: AtomicUsize::new(0) }
+        Self {
+            host: host.clone(),
+            network: network.clone(),
+            channels: channels.collect(),
+            favourite: AtomicUsize::new(0),
+        }
     }
 
     /// Asks until the active scheduler answers. It gives up with `Unavailable` if none can have begun the request, and
@@ -93,6 +100,24 @@ impl SchedulerLink {
             }
             .into())
         })
+    }
+
+    /// Enrols a worker with the active scheduler, and opens its stream. After a failure, try again with a new [`Enrol`].
+    pub async fn enrol(&self, enrol: Enrol) -> Option<WorkerStream> {
+        let answer = self.call(&Request::Enrol(enrol), Bytes::new(), 4 * SILENCE_MAX).await;
+        if let Ok(Response::Enrolled { enrolment, heartbeat_gap }) = answer {
+            let addr = self.channels[self.favourite.load(Ordering::Relaxed)].addr();
+            if let Ok(stream) = Stream::dial(&self.host, &*self.network, addr, Role::Scheduler).await {
+                return Some(WorkerStream::new(&self.host, stream, enrolment, heartbeat_gap));
+            }
+        }
+        self.host.sleep(RETRY_BACKOFF.max).await;
+        None
+    }
+
+    /// Has the next call begin with the scheduler that has this place in the roster.
+    pub fn prefer(&self, scheduler: usize) {
+        self.favourite.store(scheduler, Ordering::Relaxed);
     }
 
     /// Asks only the scheduler that answered last. If that fails, the next [`call`](Self::call) begins with another.

@@ -1,19 +1,18 @@
 //! The scheduler's RPC protocol: what users, workers and standby schedulers ask of it. Every request is idempotent.
 //!
-//! Workers get their orders by long polling: each always has one `Poll` waiting, so it hears of work at once. Reporting
-//! is level-triggered: a worker sends the newest *state* of each attempt rather than a list of events. After any error
+//! A worker enrols with a call, and then opens a stream, on which it sends [`Report`]s and the scheduler pushes [`Orders`].
+//! Reporting is level-triggered: a worker sends the newest *state* of each attempt rather than a list of events. After any error
 //! it enrols again and sends all that it holds, and that one path also recovers from a change of scheduler, a pause or
-//! a partition. One task goes like this:
+//! a partition. A short task costs one message each way:
 //!
 //! ```text
-//! worker                                scheduler
-//! Enrol { capacity, held: [] }     ->
-//!                                  <-   Enrolled
-//! Poll                             ->   waits until it has an order
-//!                                  <-   Orders [Learn(job), Run(map 17)]
-//! Report [Running]                 ->
-//! Report [Committing]              ->   gives the slot to another task
-//! Report [Ended(Committed(win))]   ->   counts map 17 as done
+//! worker                                    scheduler
+//! Enrol { capacity, held: [] }         ->
+//!                                      <-   Enrolled
+//! Report []                            ->   a heartbeat, which opens the stream
+//!                                      <-   Orders [Learn(job), Run(map 17)]
+//! Report [map 17 Ended(Committed)]     ->   counts map 17 as done
+//!                                      <-   Orders [Run(map 18)], which confirms the end of map 17
 //! ```
 //!
 //! Losing these messages can waste work, but cannot change a job's output: the filesystem decides which attempt won.
@@ -44,6 +43,13 @@ pub const HOLD_TIME: Duration = Duration::from_millis(300);
 /// A scheduler that is silent for this long may be paused or cut off, and its callers try the others too.
 pub const SILENCE_MAX: Duration = Duration::from_millis(1200);
 
+/// A scheduler that has had nothing to tell a worker for this long answers its next report anyway, to show that it is there.
+pub const ANSWER_GAP: Duration = Duration::from_millis(1200);
+/// The longest that a scheduler holds [`Request::AwaitTerm`].
+pub const LIFELINE_HOLD_TIME: Duration = Duration::from_secs(20);
+/// Heartbeats carry the news that is not urgent, which should not grow much older than this.
+const HEARTBEAT_GAP_MAX: Duration = Duration::from_secs(1);
+
 /// The timeouts that a site may change. The first two are stretched while answers have lately come late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SchedulerTimeouts {
@@ -58,6 +64,13 @@ pub struct SchedulerTimeouts {
 impl Default for SchedulerTimeouts {
     fn default() -> Self {
         Self { scheduler_silence: SILENCE_MAX, worker_silence: SILENCE_MAX, worker_grace: Duration::from_secs(30) }
+    }
+}
+
+impl SchedulerTimeouts {
+    /// The longest that a healthy worker sends nothing. Two heartbeats fit in `worker_silence`, with time to spare.
+    pub fn heartbeat_gap(&self) -> Duration {
+        (self.worker_silence * 2 / 5).min(HEARTBEAT_GAP_MAX)
     }
 }
 
@@ -129,17 +142,13 @@ pub enum Request {
     /// A standby's long poll on the active scheduler. Answered by `Done` after [`HOLD_TIME`].
     Watch,
 
-    /// Sent on a connection that carries nothing else, and answered by `Done` when the next is due. `disk_wait` is how
-    /// long the worker's scratch disk has so far kept a small write waiting.
-    Heartbeat { worker: NodeName, disk_wait: Duration },
+    /// A worker's long poll on every scheduler, over a connection that closes only when its `process` ends. Answered by `Term`,
+    /// once that scheduler has become active in a term after this one or [`LIFELINE_HOLD_TIME`] has passed.
+    AwaitTerm { worker: NodeName, process: u64, after: Term },
+    /// Sent on that same connection, by a worker that is too busy to send reports. Answered by `Done`.
+    Heartbeat { worker: NodeName, process: u64, disk_wait: Duration },
     /// Answered by `Enrolled`.
     Enrol(Enrol),
-    /// `received` counts this enrolment's orders so far. Answered by `Orders`, which follow those.
-    Poll { enrolment: Enrolment, received: u64 },
-    /// `sent` counts this enrolment's reports so far. Answered by `Noted`.
-    Report { enrolment: Enrolment, sent: u64, updates: Vec<Update> },
-    /// Answered by `Done`.
-    LogTails { enrolment: Enrolment, log_tails: Vec<LogTail> },
     /// For a reduce that cannot get these maps' runs from their holder, or needs all runs saved. Answered by `Saving`.
     WantSaved { job: JobId, generation: Generation, maps: Option<Vec<u32>> },
     /// What came of an [`Order::Save`]: the runs that are saved, or why they are not. Answered by `Done`.
@@ -164,8 +173,6 @@ pub enum Request {
         #[serde(with = "Since::<6>")]
         fence: Option<Box<Warrant>>,
     },
-    /// Answered by `Done`. The worker holds these runs until each is released. Since format 4.
-    ScriptsEnded { enrolment: Enrolment, updates: Vec<ScriptUpdate> },
     /// An administrator makes or changes a queue, or with no `change` removes it. Answered by `Done`. Since format 4.
     SetQueue {
         name: String,
@@ -194,14 +201,11 @@ impl Request {
     /// The worker that it claims to come from, if any.
     pub fn worker(&self) -> Option<NodeName> {
         match self {
-            Self::Heartbeat { worker, .. } | Self::Enrol(Enrol { worker, .. }) | Self::Saved { holder: worker, .. } => {
-                Some(*worker)
-            }
-            Self::Poll { enrolment, .. }
-            | Self::Report { enrolment, .. }
-            | Self::LogTails { enrolment, .. }
-            | Self::ScriptsEnded { enrolment, .. }
-            | Self::Drain { enrolment } => Some(enrolment.worker),
+            Self::AwaitTerm { worker, .. }
+            | Self::Heartbeat { worker, .. }
+            | Self::Enrol(Enrol { worker, .. })
+            | Self::Saved { holder: worker, .. } => Some(*worker),
+            Self::Drain { enrolment } => Some(enrolment.worker),
             _ => None,
         }
     }
@@ -251,9 +255,12 @@ pub enum Response {
         next_after: Option<LogPosition>,
     },
     Overview(SchedulerStatus),
-    Enrolled(Enrolment),
-    Orders(Vec<Order>),
-    Noted(Backup),
+    /// The last term in which this scheduler was active.
+    Term(Term),
+    Enrolled {
+        enrolment: Enrolment,
+        heartbeat_gap: Duration,
+    },
     Saving(Saving),
     /// What the worker must still wait for. With nothing, it may stop.
     Draining(Option<String>),
@@ -327,12 +334,47 @@ pub struct EnrolId {
     pub number: u64,
 }
 
-/// One worker's session with one scheduler. Orders and reports are numbered within it.
+/// One worker's session with one scheduler. It has one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     pub worker: NodeName,
     pub term: Term,
     pub number: u64,
+}
+
+/// A worker's message on its stream. Each counts as a heartbeat.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub enrolment: Enrolment,
+    /// How many of the scheduler's messages it has had.
+    pub received: u64,
+    /// Whether it is sent because the worker has been quiet for a heartbeat's gap.
+    pub is_heartbeat: bool,
+    pub news: News,
+}
+
+/// What has happened on a worker since its last report.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct News {
+    pub updates: Vec<Update>,
+    /// How long ago some of those attempts got their slots.
+    pub starts: Vec<(AttemptId, Duration)>,
+    /// The runs of scripts that have ended. The worker holds each until it is released.
+    pub scripts: Vec<ScriptUpdate>,
+    pub log_tails: Vec<LogTail>,
+    /// How long the worker's scratch disk has so far kept a small write waiting.
+    pub disk_wait: Duration,
+}
+
+/// A scheduler's message on a worker's stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Orders {
+    pub backup: Backup,
+    /// The attempts whose ends it has heard, which the worker need no longer hold.
+    pub confirmed: Vec<AttemptId>,
+    /// Whether any task waits for a slot. If none does, the news that a slot is free is not urgent.
+    pub wants_slots: bool,
+    pub orders: Vec<Order>,
 }
 
 /// What a scheduler tells a worker to do.
@@ -345,6 +387,8 @@ pub enum Order {
     Run(Assignment),
     /// Stop this attempt, because another has won or the job has ended.
     Stop(AttemptId),
+    /// Stop this attempt unless it has started, because it is a reduce that may be waiting for input which is lost.
+    Recall(AttemptId),
     /// The job has ended, so free its folder and its runs.
     Forget(JobId),
     /// Send the log tails of the job's attempts whose stderr has grown, or of `all` that have any.

@@ -331,6 +331,8 @@ pub struct SchedulerStatus {
     pub scheduler: NodeName,
     /// The processor time that it has used since it started.
     pub cpu_us: u64,
+    #[serde(default)]
+    pub messages: WorkerMessages,
     /// The enrolled workers, except those that have fallen silent.
     pub workers: Vec<WorkerStatus>,
     /// The jobs that have not ended.
@@ -342,6 +344,16 @@ pub struct SchedulerStatus {
     pub queues: Vec<QueueStatus>,
     #[serde(default, with = "Since::<4>")]
     pub scripts: ScriptCounts,
+}
+
+/// The messages between the active scheduler and workers, in its present term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerMessages {
+    /// Reports and calls, other than heartbeats.
+    pub received: u64,
+    pub heartbeats: u64,
+    /// On workers' streams.
+    pub sent: u64,
 }
 
 /// Batch scripts, by state. Those that have ended are counted since the cluster was made. Since format 4.

@@ -12,6 +12,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `active` | one term as the active scheduler: its requests, its timers, and each job's steps |
+//! | `lifelines` | the connections by which a worker's death shows, and by which it hears of a takeover |
 //! | `lease` | which scheduler is active |
 //! | `ledger` | the transactions that make, seal, publish and retire a job |
 //! | `board` | all decisions about what runs where |
@@ -33,6 +34,7 @@ mod config;
 mod fleet;
 mod lease;
 mod ledger;
+mod lifelines;
 mod map_output_tracker;
 mod planning;
 mod policy;
@@ -45,17 +47,19 @@ mod tests;
 use std::io;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Listener, Network, Task};
 use pactfs_job_api::SchedulerStatus;
-use pactfs_job_api::protocol::{Refusal, Request, Scheduling};
-use pactfs_net::{Reply, RevocationList, serve};
+use pactfs_job_api::protocol::{Refusal, Request, Response, Scheduling};
+use pactfs_net::{Reply, RevocationList, divert_streams, serve};
 use pactfs_types::{Error, Role};
 use parking_lot::Mutex;
 
 use crate::active::Active;
 pub use crate::config::SchedulerConfig;
 use crate::lease::Standby;
+use crate::lifelines::Lifelines;
 use crate::reach::Reach;
 
 /// Runs until dropped.
@@ -81,15 +85,36 @@ impl Scheduler {
         let known_revocations = revocations.clone();
         let reach = Arc::<Reach>::default();
         let (known_reach, clock) = (reach.clone(), host.clone());
+        let lifelines = Arc::<Lifelines>::default();
+        let (known_lifelines, streamed) = (lifelines.clone(), current.clone());
+        let listener = divert_streams(listener, Role::Worker, move |stream| {
+            let active = streamed.lock().clone();
+            if let Some(active) = active {
+                active.spawn(|active| active.serve_stream(stream).map(drop));
+            }
+        });
         let serving = serve::<Scheduling, _, _>(&host, listener, move |call| {
             if call.peer.role == Role::Worker && matches!(call.request, Request::Enrol(_)) && served.lock().is_none() {
                 known_reach.note_workers_call(clock.now());
             }
             let gives_way = matches!(call.request, Request::Watch) && known_reach.is_cut_off();
             let (active, key) = (served.lock().clone(), known_revocations.check(&call.peer));
+            let (lifelines, host) = (known_lifelines.clone(), clock.clone());
             async move {
                 if let Err(revoked) = key {
                     return Reply::new(Err(revoked.into()));
+                }
+                if let Request::AwaitTerm { worker, process, .. } | Request::Heartbeat { worker, process, .. } =
+                    call.request
+                    && call.peer.role == Role::Worker
+                    && *worker == *call.peer.name
+                {
+                    lifelines.note(worker, process, call.connection.clone());
+                    if let Request::AwaitTerm { after, .. } = call.request {
+                        return Reply::new(Ok(Response::Term(
+                            lifelines.await_term(&host, after, &call.connection).await,
+                        )));
+                    }
                 }
                 let Some(active) = active else { return Reply::new(Err(Refusal::Standby)) };
                 if gives_way {
@@ -110,9 +135,10 @@ impl Scheduler {
                 let (host, network, config, lateness) = (&host, &network, &config, Mutex::default());
                 let term =
                     Standby { host, network, client: &lease_client, config, reach: &reach, lateness }.acquire().await;
-                match Active::begin(host, &client, config, term, &revocations).await {
+                match Active::begin(host, &client, config, term, &revocations, &lifelines).await {
                     Ok((active, _term_guard)) => {
                         *current.lock() = Some(active.clone());
+                        lifelines.announce(term);
                         active.serve_term(&lease_client, config, &reach).await;
                         *current.lock() = None;
                         tracing::warn!(term = term.0, "deposed; standing by");

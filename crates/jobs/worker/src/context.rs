@@ -121,6 +121,7 @@ impl WorkerContext {
     pub fn apply_to_attempts(&self, order: Order) {
         match order {
             Order::Stop(attempt) => self.held_attempts.stop(attempt),
+            Order::Recall(attempt) => self.held_attempts.recall(attempt),
             Order::Show { job, all } => self.log_tails.show(job, all),
             Order::Script(ref order) if self.held_scripts.is_repeat(order) => return,
             Order::Script(ref order) => self.held_scripts.obey(order),

@@ -1,18 +1,18 @@
-//! The worker's control loop: it enrols with the active scheduler, long-polls it for orders, and sends back reports.
+//! The worker's control loop: it enrols with the active scheduler, and then takes orders and sends reports on one stream.
 //!
-//! There is one way to recover. When any call fails, the loop enrols again with all the attempts and runs that it
+//! There is one way to recover. When the stream ends or falls silent, or another scheduler has taken over, the loop enrols again with all the attempts and runs that it
 //! holds.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pactfs_client::Client;
-use pactfs_job_api::job::{AttemptId, JobId, Submitter};
+use pactfs_job_api::job::{JobId, Submitter};
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX, Update};
+use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, News, Order, Orders, Request, Response};
 use pactfs_job_api::runs::Routes;
 use pactfs_job_api::scripts::ScriptOrder;
+use pactfs_job_api::worker_stream::{StreamEvent, WorkerStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
@@ -20,6 +20,7 @@ use crate::attempt::RunningAttempt;
 use crate::batch::runner::ScriptRunner;
 use crate::config::WorkerConfig;
 use crate::context::{LocalJob, WorkerContext};
+use crate::reporting::heartbeat::Pulse;
 
 /// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
 const SESSION_KEPT: Duration = Duration::from_secs(30);
@@ -31,6 +32,7 @@ pub(crate) struct OrderDispatcher {
     context: Arc<WorkerContext>,
     client: Client,
     scripts: Option<ScriptRunner>,
+    pulse: Arc<Pulse>,
     jobs: FxHashMap<JobId, Arc<LocalJob>>,
     routes: FxHashMap<JobId, Arc<Routes>>,
     /// Each with the last time at which it had a job.
@@ -38,15 +40,14 @@ pub(crate) struct OrderDispatcher {
 }
 
 impl OrderDispatcher {
-    pub fn new(context: Arc<WorkerContext>, client: Client, scripts: Option<ScriptRunner>) -> Self {
+    pub fn new(context: Arc<WorkerContext>, client: Client, scripts: Option<ScriptRunner>, pulse: Arc<Pulse>) -> Self {
         let (jobs, routes, submitters) = Default::default();
-        Self { context, client, scripts, jobs, routes, submitters }
+        Self { context, client, scripts, pulse, jobs, routes, submitters }
     }
 
     /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
     pub async fn work(mut self, link: Arc<SchedulerLink>, config: WorkerConfig) {
-        let context = self.context.clone();
-        let process = context.host.random();
+        let (context, pulse) = (self.context.clone(), self.pulse.clone());
         if let Some(scripts) = &self.scripts
             && let Err(why) = scripts.try_mounting().await
         {
@@ -55,10 +56,10 @@ impl OrderDispatcher {
         }
         for number in 0.. {
             let scripts = Vec::from_iter(context.held_scripts.all().into_iter().map(|(update, _)| update));
-            let (enrol_id, held) = (EnrolId { process, number }, context.held_attempts.all());
+            let (enrol_id, held) = (EnrolId { process: pulse.process, number }, context.held_attempts.all());
             let (worker, host, capacity) = (config.name, config.host.clone(), config.capacity());
             let (addr, held_runs) = (config.addr.as_str().into(), context.shuffle_store.inventory());
-            let request = Request::Enrol(Enrol {
+            let enrol = Enrol {
                 worker,
                 enrol_id,
                 host,
@@ -66,29 +67,27 @@ impl OrderDispatcher {
                 capacity,
                 counted: config.counted.clone(),
                 term_seen: context.term_seen(),
-                held: held.clone(),
+                held,
                 held_runs,
                 lines: context.kept_lines.all(),
                 scripts: (self.scripts.is_some() || !scripts.is_empty()).then_some(scripts),
-            });
+            };
             context.note_unenrolled();
-            let Ok(Response::Enrolled(enrolment)) = link.call(&request, Bytes::new(), 4 * SILENCE_MAX).await else {
+            let Some(stream) = link.enrol(enrol).await else {
                 tracing::warn!("no scheduler will enrol this worker; trying on");
-                context.host.sleep(SILENCE_MAX / 10).await;
                 continue;
             };
+            let enrolment = stream.enrolment;
             tracing::info!(term = enrolment.term.0, "enrolled");
-            context.note_confirmed(ended_among(&held));
             context.note_term(enrolment.term);
+            context.log_tails.repeat_waits();
             // Some may have ended unheard, and the others will be taught again.
             self.jobs.clear();
             self.routes.clear();
             tokio::select! {
                 biased;
-                () = self.take_orders(&link, enrolment) => {}
-                () = context.log_tails.send(&link, enrolment) => {}
-                () = send_reports(&context, &link, enrolment) => {}
-                () = send_script_endings(&context, &link, enrolment) => {}
+                () = self.follow(stream) => {}
+                successor = pulse.successor_of(enrolment.term) => link.prefer(successor),
                 is_drained = drain(&context, &link, enrolment) => if is_drained {
                     _ = context.drained.set(());
                     return;
@@ -97,15 +96,36 @@ impl OrderDispatcher {
         }
     }
 
-    async fn take_orders(&mut self, link: &SchedulerLink, enrolment: Enrolment) {
-        let mut received = 0;
-        while let Some(Response::Orders(orders)) = link.call_same(&Request::Poll { enrolment, received }).await {
-            received += orders.len() as u64;
-            if orders.is_empty() {
-                self.tidy();
+    /// Returns when the stream has ended.
+    async fn follow(&mut self, mut stream: WorkerStream) {
+        let context = self.context.clone();
+        loop {
+            let mut news = News::default();
+            tokio::select! {
+                biased;
+                event = stream.next_event() => match event {
+                    StreamEvent::Orders(orders) => {
+                        self.take(orders);
+                        continue;
+                    }
+                    StreamEvent::HeartbeatDue => self.tidy(),
+                    StreamEvent::Ended => return,
+                },
+                () = context.held_attempts.news_due() => {}
+                scripts = context.held_scripts.news() => news.scripts = scripts,
+                log_tails = context.log_tails.due() => news.log_tails = log_tails,
             }
-            orders.into_iter().for_each(|order| self.obey(order));
+            let (updates, starts) = context.held_attempts.take_news();
+            stream.send(News { updates, starts, disk_wait: self.pulse.disk_wait(), ..news });
+            self.pulse.note_report(stream.heartbeat_gap);
         }
+    }
+
+    fn take(&mut self, Orders { backup, confirmed, wants_slots, orders }: Orders) {
+        self.context.kept_lines.update(backup);
+        self.context.note_confirmed(confirmed);
+        self.context.held_attempts.note_slots_wanted(wants_slots);
+        orders.into_iter().for_each(|order| self.obey(order));
     }
 
     fn obey(&mut self, order: Order) {
@@ -135,7 +155,9 @@ impl OrderDispatcher {
                 // It enrols as if it ran scripts for as long as an earlier executor has some.
                 None => self.context.held_scripts.turn_down(run.id(), "found a worker that cannot mount"),
             },
-            Order::Stop(_) | Order::Show { .. } | Order::Script(_) => self.context.apply_to_attempts(order),
+            Order::Stop(_) | Order::Recall(_) | Order::Show { .. } | Order::Script(_) => {
+                self.context.apply_to_attempts(order)
+            }
             Order::Forget(job) => {
                 self.jobs.remove(&job);
                 self.routes.remove(&job);
@@ -179,25 +201,4 @@ async fn drain(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolme
         context.host.sleep(DRAIN_PAUSE).await;
     }
     false
-}
-
-async fn send_reports(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolment) {
-    for sent in 0.. {
-        let updates = context.held_attempts.news().await;
-        let report = Request::Report { enrolment, sent, updates: updates.clone() };
-        let Some(Response::Noted(backup)) = link.call_same(&report).await else { return };
-        context.kept_lines.update(backup);
-        context.note_confirmed(ended_among(&updates));
-    }
-}
-
-async fn send_script_endings(context: &WorkerContext, link: &SchedulerLink, enrolment: Enrolment) {
-    loop {
-        let updates = context.held_scripts.news().await;
-        let Some(Response::Done) = link.call_same(&Request::ScriptsEnded { enrolment, updates }).await else { return };
-    }
-}
-
-fn ended_among(updates: &[Update]) -> Vec<AttemptId> {
-    updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id).collect()
 }

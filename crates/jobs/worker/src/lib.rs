@@ -77,6 +77,7 @@ use crate::context::{Processes, Runner, WorkerContext};
 use crate::data::Data;
 use crate::devices::Devices;
 use crate::dispatcher::OrderDispatcher;
+use crate::reporting::heartbeat::Pulse;
 use crate::reporting::held_attempts::HeldAttempts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
@@ -185,7 +186,7 @@ impl Worker {
                 folder: config.folder.with_file_name("devices"),
             }),
             runner,
-            held_attempts: HeldAttempts::default(),
+            held_attempts: HeldAttempts::new(&host),
             held_scripts: Default::default(),
             kept_lines: KeptLines::default(),
             log_tails: LogTails::default(),
@@ -215,11 +216,12 @@ impl Worker {
         let client = |options| Client::new(host.clone(), network.clone(), &config.roster, options);
         // A script was told that its writes had been taken, and cannot make them again.
         let scripts = ScriptRunner::new(&context, || client(Options { waits_for_room: true, ..options.clone() }), link);
-        let dispatcher = OrderDispatcher::new(context.clone(), client(options), scripts);
+        let pulse = Arc::new(Pulse::new(&host, &config));
+        let dispatcher = OrderDispatcher::new(context.clone(), client(options), scripts, pulse.clone());
         let (own_folder, adoptions) = takeover.map(|takeover| takeover.adopt(&context)).unzip();
         let (name, addr, capacity, grace) = (config.name, config.addr.clone(), config.capacity(), config.restart_grace);
         let serving = context.shuffle_store.serve(listener);
-        let (link, _beating) = (Arc::new(link()), heartbeats.start(&config, folder.as_deref()));
+        let (link, _beating) = (Arc::new(link()), heartbeats.start(&config, &pulse, folder.as_deref()));
         let ((running, stopped), working) = (oneshot::channel(), dispatcher.work(link.clone(), config));
         let dispatching = host.spawn(async move {
             let _running = running;

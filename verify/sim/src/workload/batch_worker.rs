@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pactfs_client::Client;
 use pactfs_host::{Host, Network};
 use pactfs_job_api::Resources;
 use pactfs_job_api::job::Term;
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response, SILENCE_MAX};
+use pactfs_job_api::protocol::{Enrol, EnrolId, News, Order};
 use pactfs_job_api::scripts::{ScriptEnding, ScriptOrder, ScriptRun, ScriptRunId, ScriptUpdate, ScriptVerdict};
+use pactfs_job_api::worker_stream::{StreamEvent, WorkerStream};
 use pactfs_types::op::{IfExists, Op};
 use pactfs_types::{ErrorKind, NodeName};
 use parking_lot::Mutex;
@@ -38,11 +38,9 @@ pub async fn run(world: Arc<World>, host: Host, network: Arc<dyn Network>, name:
         let scripts = Some(worker.updates());
         let enrol =
             Enrol { worker: name, enrol_id, host, addr, capacity, term_seen, held, held_runs, lines, scripts, counted };
-        if let Ok(Response::Enrolled(enrolment)) =
-            worker.link.call(&Request::Enrol(enrol), Bytes::new(), 4 * SILENCE_MAX).await
-        {
-            term_seen = enrolment.term;
-            worker.serve(enrolment).await;
+        if let Some(stream) = worker.link.enrol(enrol).await {
+            term_seen = stream.enrolment.term;
+            worker.serve(stream).await;
         }
     }
 }
@@ -52,15 +50,15 @@ impl BatchWorker {
         self.held.lock().iter().map(|(&run, ending)| ScriptUpdate { run, ending: ending.clone() }).collect()
     }
 
-    async fn serve(self: &Arc<Self>, enrolment: Enrolment) {
-        let mut received = 0;
-        while let Some(Response::Orders(orders)) = self.link.call_same(&Request::Poll { enrolment, received }).await {
-            received += orders.len() as u64;
-            orders.into_iter().for_each(|order| self.obey(order));
-            let updates = Vec::from_iter(self.updates().into_iter().filter(|update| update.ending.is_some()));
-            if !updates.is_empty() && self.link.call_same(&Request::ScriptsEnded { enrolment, updates }).await.is_none()
-            {
-                return;
+    async fn serve(self: &Arc<Self>, mut stream: WorkerStream) {
+        loop {
+            match stream.next_event().await {
+                StreamEvent::Orders(orders) => orders.orders.into_iter().for_each(|order| self.obey(order)),
+                StreamEvent::HeartbeatDue => {
+                    let scripts = Vec::from_iter(self.updates().into_iter().filter(|update| update.ending.is_some()));
+                    stream.send(News { scripts, ..News::default() });
+                }
+                StreamEvent::Ended => return,
             }
         }
     }

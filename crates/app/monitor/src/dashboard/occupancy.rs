@@ -99,6 +99,7 @@ mod tests {
             scripts: Default::default(),
             scheduler: "s".parse().unwrap(),
             cpu_us: 0,
+            messages: Default::default(),
             workers: vec![],
             jobs: vec![],
             queues: vec![],

@@ -3,7 +3,7 @@
 //! ```text
 //! worker                                     scheduler
 //!                                       <-   Run            its start has committed
-//! ScriptsEnded [run, ending]            ->                  frees its slots
+//! Report [run, ending]                  ->                  frees its slots
 //!                                       <-   Release        its end has committed
 //! ```
 //!

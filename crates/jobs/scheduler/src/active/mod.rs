@@ -4,6 +4,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `service` | answering requests |
+//! | `workers` | enrolling workers, and serving their streams |
 //! | `admission` | whether a submission makes a job, joins one or is refused |
 //! | `lifecycle` | a job's steps, from its planning to its end |
 //! | `dependencies` | jobs that wait for other jobs |
@@ -28,6 +29,7 @@ mod script_writer;
 mod service;
 mod staleness;
 mod why;
+mod workers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,8 +41,8 @@ use pactfs_host::{Host, Instant};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{JobId, Submitter, Term};
 use pactfs_job_api::protocol::SchedulerTimeouts;
-use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState};
-use pactfs_net::{Caller, RevocationList};
+use pactfs_job_api::{AttemptOutcome, AttemptReport, JobState, WorkerMessages};
+use pactfs_net::RevocationList;
 use pactfs_types::{Error, NodeName, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -52,6 +54,7 @@ use crate::clock::{Now, TICK};
 use crate::config::SchedulerConfig;
 use crate::lease;
 use crate::ledger::{Ledger, persist};
+use crate::lifelines::Lifelines;
 use crate::planning::budget::{TaskBudget, TaskReservation};
 use crate::planning::provenance::InputDigest;
 use crate::progress::{JobPhase, JobProgress};
@@ -76,8 +79,8 @@ pub(crate) struct Active {
     pub host: Host,
     pub timeouts: SchedulerTimeouts,
     pub ledger: Ledger,
-    /// The connection of each worker's last heartbeat.
-    pub lifelines: Mutex<FxHashMap<NodeName, Caller>>,
+    lifelines: Arc<Lifelines>,
+    messages: Mutex<WorkerMessages>,
     pub budget: Arc<TaskBudget>,
     pub planned: Mutex<FxHashMap<JobId, Planned>>,
     /// Held while a job fails for another's failure, and while such jobs are resumed.
@@ -127,6 +130,7 @@ impl Active {
         config: &SchedulerConfig,
         term: Term,
         revocations: &RevocationList,
+        lifelines: &Arc<Lifelines>,
     ) -> Result<(Arc<Self>, TermGuard)> {
         let ledger = Ledger::new(host, client, term, config.resumable_for);
         let (mut inherited, drained, queues) =
@@ -140,7 +144,8 @@ impl Active {
             host: host.clone(),
             timeouts: config.timeouts,
             ledger,
-            lifelines: Mutex::default(),
+            lifelines: lifelines.clone(),
+            messages: Mutex::default(),
             board: Mutex::new(Board::new(term, now(host), config.timeouts)),
             desk: ScriptDesk::new(),
             revocations: revocations.clone(),
@@ -220,7 +225,10 @@ impl Active {
         result
     }
 
-    pub fn note_workers_call(&self) {
+    pub fn note_workers_call(&self, is_heartbeat: bool) {
+        let mut messages = self.messages.lock();
+        messages.heartbeats += u64::from(is_heartbeat);
+        messages.received += u64::from(!is_heartbeat);
         self.contact.lock().worker_called = self.host.now();
     }
 

@@ -4,31 +4,25 @@
 //! may ask for it by name, and so read why it failed and what it printed, or cancel it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobName;
-use pactfs_job_api::protocol::{
-    Enrol, Enrolment, HOLD_TIME, LogPosition, Refusal, Request, Response, Scheduling, Update,
-};
+use pactfs_job_api::protocol::{HOLD_TIME, LogPosition, Refusal, Request, Response, Scheduling};
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
 use pactfs_job_api::{JobStatus, SchedulerStatus, Stage, WorkerStatus};
-use pactfs_net::{Call, Caller};
+use pactfs_net::Call;
 use pactfs_types::delegation::Warrant;
-use pactfs_types::{Error, NodeName, Role, User, coordinator};
+use pactfs_types::{Error, Role, User};
 
 use super::Active;
 use super::admission::Submitted;
 use crate::board::Board;
 use crate::clock::TICK;
-use crate::lease;
 use crate::ledger::name_record::NameRecord;
 use crate::ledger::persist;
 use crate::ledger::registry::check_run_lasts;
 use crate::progress::JobProgress;
-
-const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 
 type SchedulerAnswer = Result<Response, Refusal>;
 
@@ -38,7 +32,7 @@ impl Active {
         Call { peer, request, body, connection, .. }: Call<Scheduling>,
     ) -> SchedulerAnswer {
         if peer.role == Role::Worker {
-            self.note_workers_call();
+            self.note_workers_call(matches!(request, Request::Heartbeat { .. }));
         }
         // Workers that are turned away meanwhile are none the less alive.
         if !self.is_in_touch() && !matches!(request, Request::Heartbeat { .. }) {
@@ -54,16 +48,12 @@ impl Active {
             Box::pin(persist(&self.host, || check_run_lasts(&self.ledger.client, run_folder.as_ref()))).await?;
         }
         match (peer.role, request) {
-            (Role::Worker, Request::Heartbeat { worker, disk_wait }) => {
-                self.heartbeat(worker, disk_wait, connection).await
-            }
-            (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
-            (Role::Worker, Request::Poll { enrolment, received }) => self.poll(enrolment, received).await,
-            (Role::Worker, Request::Report { enrolment, sent, updates }) => self.report(enrolment, sent, updates),
-            (Role::Worker, Request::LogTails { enrolment, log_tails }) => {
-                self.step(|board| board.note_log_tails(enrolment.worker, log_tails));
+            (Role::Worker, Request::Heartbeat { worker, disk_wait, .. }) => self.step(|board| {
+                board.note_disk_wait(worker, disk_wait);
+                board.hear_heartbeat(worker);
                 Ok(Response::Done)
-            }
+            }),
+            (Role::Worker, Request::Enrol(enrol)) => self.enrol(enrol, connection),
             (Role::Worker, Request::WantSaved { job, generation, maps }) => {
                 Ok(Response::Saving(self.step(|board| board.want_saved(job, generation, maps.as_deref()))))
             }
@@ -75,17 +65,11 @@ impl Active {
                 board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
                 Ok(Response::Draining(board.drain(enrolment.worker)))
             }),
-            (Role::Worker, Request::ScriptsEnded { enrolment, updates }) => self.step(|board| {
-                board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
-                board.note_script_updates(enrolment.worker, updates);
-                Ok(Response::Done)
-            }),
             (Role::Scheduler, Request::Watch) => {
                 self.host.sleep(HOLD_TIME).await;
                 Ok(Response::Done)
             }
-            (_, Request::Enrol(_) | Request::Poll { .. } | Request::Report { .. } | Request::Watch)
-            | (_, Request::LogTails { .. } | Request::Drain { .. } | Request::ScriptsEnded { .. })
+            (_, Request::Enrol(_) | Request::AwaitTerm { .. } | Request::Drain { .. } | Request::Watch)
             | (_, Request::Heartbeat { .. } | Request::WantSaved { .. } | Request::Saved { .. }) => {
                 Err(refused().into())
             }
@@ -130,72 +114,6 @@ impl Active {
         }
     }
 
-    fn enrol(self: &Arc<Self>, enrol: Enrol, connection: Caller) -> SchedulerAnswer {
-        if enrol.term_seen > self.ledger.term {
-            return Err(Refusal::Standby);
-        }
-        tracing::info!(worker = %enrol.worker, capacity = %enrol.capacity, attempts = enrol.held.len(), "a worker has enrolled");
-        let enrolment = self.step(|board| board.enrol(enrol));
-        self.spawn(|active| async move {
-            connection.closed().await;
-            // A worker hangs up on a slow scheduler and dials again. Only its death closes its heartbeats' line too.
-            let lifeline = active.lifelines.lock().get(&enrolment.worker).cloned();
-            if let Some(lifeline) = lifeline
-                && active.host.timeout(active.timeouts.worker_grace, lifeline.closed()).await.is_err()
-            {
-                return;
-            }
-            active.step(|board| board.give_up(enrolment));
-            // Its successor has taken over its attempts.
-            let has_heir =
-                |board: &Board| board.fleet.workers.get(&enrolment.worker).is_some_and(|it| it.has_inherited);
-            if active.read(has_heir) {
-                return;
-            }
-            // A worker closes both lines to a scheduler that was stopped for long, and serves its successor.
-            let client = &active.ledger.client;
-            if lease::check(client, active.ledger.term, Duration::MAX).await.unwrap_or(false) {
-                _ = client.request(&coordinator::Request::WorkerEnded { worker: enrolment.worker }).await;
-            }
-        });
-        Ok(Response::Enrolled(enrolment))
-    }
-
-    async fn heartbeat(self: &Arc<Self>, worker: NodeName, disk_wait: Duration, connection: Caller) -> SchedulerAnswer {
-        self.lifelines.lock().insert(worker, connection);
-        self.step(|board| {
-            board.note_disk_wait(worker, disk_wait);
-            board.hear_heartbeat(worker);
-        });
-        self.host.sleep(HEARTBEAT_GAP).await;
-        Ok(Response::Done)
-    }
-
-    async fn poll(self: &Arc<Self>, enrolment: Enrolment, received: u64) -> SchedulerAnswer {
-        let mut held = self.host.sleep(HOLD_TIME);
-        loop {
-            let news =
-                self.step(|board| board.hear_from(enrolment).map(|w| (w.orders_after(received), w.wake.clone())));
-            let (orders, wake) = news.ok_or(Refusal::NotEnrolled)?;
-            if !orders.is_empty() {
-                return Ok(Response::Orders(orders));
-            }
-            tokio::select! {
-                biased;
-                () = wake.notified() => {}
-                () = &mut held => return Ok(Response::Orders(orders)),
-            }
-        }
-    }
-
-    fn report(self: &Arc<Self>, enrolment: Enrolment, sent: u64, updates: Vec<Update>) -> SchedulerAnswer {
-        self.step(|board| {
-            board.hear_from(enrolment).ok_or(Refusal::NotEnrolled)?;
-            board.note_report(enrolment.worker, sent, updates);
-            Ok(Response::Noted(board.take_backup(enrolment.worker)))
-        })
-    }
-
     /// Refuses a stage that no known worker could hold. With no worker known, the job waits for one.
     pub(crate) async fn check_resources(&self, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
         let mistake = |board: &Board, stage: Stage| {
@@ -230,8 +148,10 @@ impl Active {
 
     pub(crate) fn overview(&self) -> SchedulerStatus {
         let cpu_us = self.host.cpu_time().as_micros() as u64;
+        let messages = *self.messages.lock();
         self.read(|board| SchedulerStatus {
             cpu_us,
+            messages,
             scheduler: self.name,
             workers: (board.fleet.workers.values())
                 .filter(|worker| worker.suspicion.is_none() || worker.health.sickness.is_some())

@@ -48,6 +48,7 @@ impl Board {
             asleep_since: None,
             needs_slot: true,
             told_to_stop: false,
+            is_recalled: false,
             doubted: false,
             called_off: false,
             preempted_by: None,
@@ -143,6 +144,15 @@ impl Board {
         if !std::mem::replace(&mut live.told_to_stop, true) {
             let worker = live.worker;
             self.worker(worker).order(Order::Stop(id));
+        }
+    }
+
+    /// Stops an attempt unless it has started, which only its worker knows in time.
+    pub(super) fn recall(&mut self, id: AttemptId) {
+        let live = self.live.get_mut(&id).expect("live");
+        if !live.told_to_stop && !std::mem::replace(&mut live.is_recalled, true) {
+            let worker = live.worker;
+            self.worker(worker).order(Order::Recall(id));
         }
     }
 

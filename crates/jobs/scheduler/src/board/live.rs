@@ -26,6 +26,8 @@ pub(super) struct Live {
     /// Whether it counts in its worker's load and, unless it is doubted, in its owners' shares.
     pub needs_slot: bool,
     pub told_to_stop: bool,
+    /// It has been told to stop unless it has started.
+    pub is_recalled: bool,
     /// Its worker is suspect.
     pub doubted: bool,
     /// It stood in for a doubted attempt, and has been stopped since that one is well.

@@ -7,8 +7,8 @@
 //! from their commits.
 //!
 //! Every change goes through [`Board::step`]. For example, a worker reports that a command has exited. `updates` frees
-//! the slot, `placing` offers it to the job with the smallest share, and an order is queued for that worker's waiting
-//! poll.
+//! the slot, `placing` offers it to the job with the smallest share, and an order is queued for that worker's
+//! stream.
 //!
 //! | module | owns |
 //! |---|---|

@@ -51,7 +51,10 @@ impl Board {
         if let Some(former) = self.fleet.workers.remove(&name) {
             (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
             (worker.held_counted, worker.victims) = (former.held_counted, former.victims);
-            (worker.attempts, worker.last_ended) = (former.attempts, former.last_ended);
+            worker.attempts = former.attempts;
+            let listed = enrol.held.iter().map(|update| update.attempt.id);
+            worker.outbox.heard_ends = listed.filter(|id| former.outbox.heard_ends.contains(id)).collect();
+            former.outbox.close();
             (worker.is_stopping, worker.has_inherited) = (former.is_stopping, former.has_inherited);
         }
         let mut undelivered = worker.attempts.clone();
@@ -64,9 +67,11 @@ impl Board {
             undelivered.remove(&update.attempt.id);
             self.remind(name, update.attempt.job);
             // The order may have been lost with the former enrolment.
-            let was_told = self.live.get_mut(&update.attempt.id).is_some_and(|it| std::mem::take(&mut it.told_to_stop));
-            if was_told {
-                self.stop(update.attempt.id);
+            let Some(live) = self.live.get_mut(&update.attempt.id) else { continue };
+            match (std::mem::take(&mut live.told_to_stop), std::mem::take(&mut live.is_recalled)) {
+                (true, _) => self.stop(update.attempt.id),
+                (false, true) => self.recall(update.attempt.id),
+                (false, false) => {}
             }
         }
         self.reconcile_scripts(name);
@@ -101,6 +106,7 @@ impl Board {
     pub fn give_up(&mut self, enrolment: Enrolment) {
         let Some(worker) = self.fleet.enrolled(enrolment) else { return };
         tracing::info!(worker = %enrolment.worker, attempts = worker.attempts.len(), "lost a worker");
+        worker.outbox.close();
         worker.attempts.clone().into_iter().for_each(|id| self.lose(id));
         self.miss_scripts_of(enrolment.worker);
         self.fleet.workers.remove(&enrolment.worker);

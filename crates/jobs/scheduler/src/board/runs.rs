@@ -144,7 +144,7 @@ impl Board {
             // They may be waiting for a paused holder, in the place of the recomputations.
             let waiting = self.live.values().filter(|live| live.attempt.job == id && lacks_input(live));
             let waiting = Vec::from_iter(waiting.map(|live| live.attempt.id));
-            waiting.into_iter().for_each(|reduce| self.stop(reduce));
+            waiting.into_iter().for_each(|reduce| self.recall(reduce));
         }
         self.change_job(id, JobProgress::review_runs);
     }

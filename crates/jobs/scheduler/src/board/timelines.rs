@@ -1,7 +1,7 @@
 //! Upstream backup of timelines: a worker keeps its attempts' lines until the filesystem has them.
 //!
 //! The scheduler saves timelines in batches, and when the coordinator is slow it falls behind. So it sends each new line
-//! back in its answer to the report that ended the attempt, and later says that the line is saved. A worker hands in
+//! back with the confirmation of the attempt's end, and later says that the line is saved. A worker hands in
 //! whatever it still keeps whenever it enrols. A line is lost only if both die before it is saved.
 //!
 //! A job does not wait for a silent worker. So after a takeover a line may come *late*, when its job is over, and is added then.
@@ -23,8 +23,8 @@ use crate::progress::JobPhase;
 const LATE_BYTES_MAX: usize = 64 << 20;
 
 impl Board {
-    /// What this worker has yet to hear. If the answer is lost, a line goes without a backup, or is kept for longer.
-    pub fn take_backup(&mut self, worker: NodeName) -> Backup {
+    /// What this worker has yet to hear. If the message is lost, a line goes without a backup, or is kept for longer.
+    pub(super) fn take_backup(&mut self, worker: NodeName) -> Backup {
         self.backups.remove(&worker).unwrap_or_default()
     }
 

@@ -1,10 +1,12 @@
 //! Handling workers' status reports: what each change in an attempt's state, and each way of ending, means for its
-//! task, its job and its worker. Reports may come twice or late.
+//! task, its job and its worker. A worker that enrols again may repeat itself.
 
 use std::time::Duration;
 
 use pactfs_job_api::job::AttemptId;
-use pactfs_job_api::protocol::{Attempt, AttemptProgress, AttemptVerdict, Ending, Order, Update};
+use pactfs_job_api::protocol::{
+    Attempt, AttemptProgress, AttemptVerdict, Ending, Enrolment, News, Order, Orders, Update,
+};
 use pactfs_job_api::{AttemptOutcome, Interruption, Rival, Stage};
 use pactfs_types::NodeName;
 
@@ -17,21 +19,49 @@ use crate::progress::{JobPhase, JobProgress};
 const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
 
 impl Board {
-    /// A report that has been overtaken is dropped. It could reopen an attempt that has ended, whose task would then wait
-    /// for it for ever.
-    pub fn note_report(&mut self, worker: NodeName, number: u64, updates: Vec<Update>) {
-        if number >= self.worker(worker).last_report {
-            self.worker(worker).last_report = number;
-            self.note_updates(worker, updates);
+    /// Takes one message of a worker's, which has had `received` of ours. Returns nothing if its enrolment has ended.
+    pub fn note_report(&mut self, enrolment: Enrolment, received: u64, news: News) -> Option<()> {
+        let (name, worker) = (enrolment.worker, self.fleet.enrolled(enrolment)?);
+        worker.liveness.note_report();
+        worker.outbox.note_received(received);
+        worker.health.disk_wait = news.disk_wait;
+        for (id, ago) in news.starts {
+            if let Some(live) = self.live.get_mut(&id).filter(|live| live.worker == name && !live.started) {
+                (live.started, live.since) =
+                    (true, live.assigned + (self.now.instant - live.assigned).saturating_sub(ago));
+            }
         }
+        self.note_updates(name, news.updates);
+        self.note_log_tails(name, news.log_tails);
+        if !news.scripts.is_empty() {
+            self.note_script_updates(name, news.scripts);
+        }
+        Some(())
     }
 
-    /// Takes one message of a worker's.
+    /// The worker's next message, if it has orders, or `must_answer`, or has sent a heartbeat and is owed a confirmation. The outer
+    /// option is empty if its enrolment has ended.
+    pub fn take_orders(
+        &mut self,
+        enrolment: Enrolment,
+        must_answer: bool,
+        is_heartbeat: bool,
+    ) -> Option<Option<Orders>> {
+        let outbox = &mut self.fleet.enrolled(enrolment)?.outbox;
+        if !(outbox.has_orders() || must_answer || (is_heartbeat && outbox.owes_confirmation())) {
+            return Some(None);
+        }
+        let ((orders, confirmed), wants_slots) = (outbox.take(), self.shares.claims().next().is_some());
+        Some(Some(Orders { backup: self.take_backup(enrolment.worker), confirmed, wants_slots, orders }))
+    }
+
     pub fn note_updates(&mut self, worker: NodeName, updates: Vec<Update>) {
         self.trust(worker);
-        let ended = updates.iter().filter(|update| update.progress.is_final()).map(|update| update.attempt.id);
-        let known = std::mem::replace(&mut self.worker(worker).last_ended, ended.collect());
-        updates.into_iter().filter(|it| !known.contains(&it.attempt.id)).for_each(|it| self.update(worker, it));
+        for update in updates {
+            if !update.progress.is_final() || self.worker(worker).outbox.note_end(update.attempt.id) {
+                self.update(worker, update);
+            }
+        }
     }
 
     fn update(&mut self, worker: NodeName, Update { attempt, progress }: Update) {

@@ -1,8 +1,8 @@
 //! An adaptive failure detector for workers: it measures how long each has been silent, and learns how long is too
 //! long.
 //!
-//! A silence is suspicious once it is longer than the configured timeout, and than four times the longest that has
-//! lately proved harmless. So if an overloaded worker speaks after 2 s, all workers are allowed 8 s, and that decays
+//! A silence is suspicious once it is longer than the configured timeout, and than about four times the longest that has
+//! lately proved harmless. So if an overloaded worker speaks after 2 s, all workers are allowed 7 s, and that decays
 //! again within a few seconds.
 //!
 //! Silence is counted in the board's ticks, and never read from a clock. Ticks wait in the same queues as the messages
@@ -15,8 +15,8 @@ use pactfs_job_api::protocol::SchedulerTimeouts;
 
 use crate::clock::TICK;
 
-/// Heartbeats come from a thread of their own, and so vouch for a worker only while the rest of it still polls.
-const UNPOLLED_MAX: Duration = Duration::from_secs(10);
+/// A busy worker's heartbeats come from a thread of their own, and so vouch for it only while the rest of it still reports.
+const UNREPORTED_MAX: Duration = Duration::from_secs(10);
 /// A silence is suspicious once it is this many times the longest that has lately proved harmless.
 const MARGIN: u32 = 4;
 /// The learnt limit is halved in about a second. So even from its most, a worker that freezes is suspected within about
@@ -24,11 +24,11 @@ const MARGIN: u32 = 4;
 const DECAY_PER_TICK: f32 = 0.965;
 const PATIENCE_MAX: Duration = Duration::from_secs(10);
 
-/// How long one worker has been silent, and how long ago it last polled.
+/// How long one worker has been silent, and how long ago it last sent a report.
 #[derive(Default)]
 pub(crate) struct Liveness {
     silence: Duration,
-    unpolled: Duration,
+    unreported: Duration,
 }
 
 /// How long any worker may be silent, as configured and as learnt. Under overload, late workers keep speaking and so
@@ -42,19 +42,21 @@ pub(crate) struct SilenceLimits {
 impl Liveness {
     pub fn tick(&mut self) {
         self.silence += TICK;
-        self.unpolled += TICK;
+        self.unreported += TICK;
     }
 
     pub fn note_word(&mut self, limits: &mut SilenceLimits) {
-        limits.learnt = limits.learnt.max(PATIENCE_MAX.min(std::mem::take(&mut self.silence) * MARGIN));
+        // Punctual heartbeats must not raise it above the configured timeout.
+        let harmless = std::mem::take(&mut self.silence).saturating_sub(limits.timeouts.heartbeat_gap() / 2);
+        limits.learnt = limits.learnt.max(PATIENCE_MAX.min(harmless * MARGIN));
     }
 
-    pub fn note_poll(&mut self) {
-        self.unpolled = Duration::ZERO;
+    pub fn note_report(&mut self) {
+        self.unreported = Duration::ZERO;
     }
 
     pub fn is_wedged(&self) -> bool {
-        self.unpolled > UNPOLLED_MAX
+        self.unreported > UNREPORTED_MAX
     }
 
     pub fn is_suspicious(&self, limits: &SilenceLimits) -> bool {

@@ -1,42 +1,39 @@
-//! The worker registry: the workers that have enrolled, how much each can take, and its queue of orders. An order stays
-//! in the queue until the worker's next poll confirms it.
+//! The worker registry: the workers that have enrolled, how much each can take, and its queue of orders.
 //!
 //! | module | owns |
 //! |---|---|
 //! | `vacancies` | an index of the workers that have room |
+//! | `outbox` | what a worker has yet to be sent |
 //! | `liveness`, `health` | workers that are silent, and those that are alive but sick |
 //! | `grace` | waiting for workers to enrol after a takeover |
 
 pub(crate) mod grace;
 pub(crate) mod health;
 mod liveness;
+mod outbox;
 pub(crate) mod vacancies;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId};
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
 use pactfs_job_api::runs::Routes;
-use pactfs_job_api::scripts::{ScriptOrder, ScriptUpdate};
+use pactfs_job_api::scripts::ScriptUpdate;
 use pactfs_job_api::{Counted, Resources, WorkerSickness};
-use pactfs_types::{NodeName, wire};
+use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::Notify;
 
 use self::health::{SymptomCounts, WorkerHealth};
 use self::liveness::{Liveness, SilenceLimits};
+use self::outbox::Outbox;
 use self::vacancies::Vacancy;
 use crate::map_output_tracker::HolderLocation;
 
 /// What is left of `EnrolledWorker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
-const ORDERS_AT_ONCE_MAX: usize = 64;
-/// A job's routes name every map's run, and an answer must fit one frame.
-const RUNS_NAMED_AT_ONCE: usize = 100_000;
-const NAMED_RUN_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Fleet {
@@ -68,13 +65,9 @@ pub(crate) struct EnrolledWorker {
     /// How many of its attempts have given up their slots, and are committing.
     pub committing: usize,
     pub attempts: FxHashSet<AttemptId>,
-    /// The attempts whose end was in its last message. It reports them again if our answer is lost.
-    pub last_ended: FxHashSet<AttemptId>,
     pub runs_scripts: bool,
     /// What it has said of scripts before the scheduler had read their log. Its load is unknown meanwhile.
     pub unreconciled_scripts: Vec<ScriptUpdate>,
-    /// The number of the newest report of this enrolment.
-    pub last_report: u64,
     pub liveness: Liveness,
     pub health: WorkerHealth,
     /// Set while the worker is suspect. It lists those of its runs that jobs are doing without.
@@ -85,14 +78,11 @@ pub(crate) struct EnrolledWorker {
     pub is_drained: bool,
     /// It has restarted, and kept attempts from before.
     pub has_inherited: bool,
-    /// Notified of each order.
-    pub wake: Arc<Notify>,
+    pub outbox: Outbox,
     /// About how many commands exited in the last quarter of a second.
     recent_exits: f32,
     /// Each with the routes that it was last sent.
     known_jobs: FxHashMap<JobId, Weak<Routes>>,
-    unconfirmed_orders: VecDeque<Order>,
-    confirmed_orders: u64,
 }
 
 impl Fleet {
@@ -214,21 +204,17 @@ impl EnrolledWorker {
             victims: 0,
             committing: 0,
             attempts: FxHashSet::default(),
-            last_ended: FxHashSet::default(),
             runs_scripts: enrol.scripts.is_some(),
             unreconciled_scripts: enrol.scripts.clone().unwrap_or_default(),
-            last_report: 0,
             liveness: Liveness::default(),
             health: WorkerHealth::default(),
             suspicion: None,
             is_stopping: false,
             is_drained: false,
             has_inherited: false,
-            wake: Arc::default(),
+            outbox: Outbox::default(),
             recent_exits: 0.0,
             known_jobs: FxHashMap::default(),
-            unconfirmed_orders: VecDeque::new(),
-            confirmed_orders: 0,
         }
     }
 
@@ -349,27 +335,6 @@ impl EnrolledWorker {
     }
 
     pub fn order(&mut self, order: Order) {
-        self.unconfirmed_orders.push_back(order);
-        self.wake.notify_one();
-    }
-
-    /// The orders after the first `received`, which are thereby confirmed.
-    pub fn orders_after(&mut self, received: u64) -> Vec<Order> {
-        self.liveness.note_poll();
-        let confirmed = received.saturating_sub(self.confirmed_orders).min(self.unconfirmed_orders.len() as u64);
-        self.unconfirmed_orders.drain(..confirmed as usize);
-        self.confirmed_orders += confirmed;
-        let mut runs_named = 0;
-        let has_room = |order: &&Order| {
-            let had_room = runs_named < RUNS_NAMED_AT_ONCE;
-            runs_named += match order {
-                Order::Route(_, routes) => routes.holders.iter().map(|holder| holder.runs.len()).sum(),
-                Order::Save { runs, .. } => runs.len(),
-                Order::Script(order @ ScriptOrder::Run(_)) => wire::encode(order).len() / NAMED_RUN_BYTES,
-                _ => 0,
-            };
-            had_room
-        };
-        self.unconfirmed_orders.iter().take(ORDERS_AT_ONCE_MAX).take_while(has_room).cloned().collect()
+        self.outbox.push(order);
     }
 }

@@ -200,12 +200,12 @@ impl World {
     }
 
     fn poll(&mut self, nth: usize) {
-        let ModelWorker { enrolment, received, .. } = self.workers[nth];
-        let Some(orders) = self.step(|board| Some(board.hear_from(enrolment?)?.orders_after(received))) else {
+        let ModelWorker { enrolment, mut received, .. } = self.workers[nth];
+        let Some(orders) = self.step(|board| exchange(board, enrolment?, &mut received)) else {
             return self.enrol(nth);
         };
         let worker = &mut self.workers[nth];
-        worker.received += orders.len() as u64;
+        worker.received = received;
         for order in orders {
             match order {
                 Order::Learn(job) => worker.generation = job.generation,
@@ -219,6 +219,12 @@ impl World {
                     worker.held.insert(held.assignment.attempt.id, held);
                 }
                 Order::Stop(id) => _ = worker.held.entry(id).and_modify(|held| held.is_stopped = true),
+                Order::Recall(id) => {
+                    worker
+                        .held
+                        .entry(id)
+                        .and_modify(|held| held.is_stopped |= held.progress == AttemptProgress::Waiting);
+                }
                 Order::Save { runs, .. } => worker.to_save.push((worker.generation, runs)),
                 Order::Forget(_) | Order::Show { .. } | Order::Script(_) => {}
             }

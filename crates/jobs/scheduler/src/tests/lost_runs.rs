@@ -252,14 +252,13 @@ fn the_routes_of_huge_jobs_are_sent_a_few_at_a_time() {
     let holder = Holder { name: "w0".parse().unwrap(), addr: "w0".into(), runs };
     let routes = Arc::new(Routes::new(Arc::default(), vec![holder], false));
     let (mut scenario, _) = reducing();
-    let (enrolment, mut received) = scenario.workers[0];
-    let worker = scenario.board.hear_from(enrolment).unwrap();
+    let worker = scenario.board.hear_from(scenario.workers[0].0).unwrap();
     (0..64).for_each(|job| worker.route(JobId(TERM, job), routes.clone()));
     let mut orders_left = 64;
     while orders_left > 0 {
-        let orders = worker.orders_after(received);
+        let (orders, _) = worker.outbox.take();
         assert!(!orders.is_empty() && wire::encode(&orders).len() < FRAME_BYTES_MAX);
-        (received, orders_left) = (received + orders.len() as u64, orders_left - orders.len());
+        orders_left -= orders.len();
     }
 }
 

@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use pactfs_job_api::job::{AttemptId, Job, JobId, Submitter, TaskId, Term};
 use pactfs_job_api::protocol::{
-    Attempt, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, Order, RunPolicy, SchedulerTimeouts,
-    Update,
+    Attempt, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, News, Order, RunPolicy,
+    SchedulerTimeouts, Update,
 };
 use pactfs_job_api::runs::{Generation, Routes, Shuffle};
 use pactfs_job_api::spec::Spec;
@@ -41,7 +41,7 @@ struct Scenario {
     board: Board,
     now: Now,
     actions: Vec<DeferredAction>,
-    /// Those that still poll, and how many orders each has had.
+    /// Those that still speak, and how many messages each has had.
     workers: Vec<(Enrolment, u64)>,
     holders: FxHashMap<AttemptId, NodeName>,
     enrol_requests: u64,
@@ -146,17 +146,15 @@ impl Scenario {
     fn poll(&mut self) -> Vec<Attempt> {
         let mut attempts = Vec::new();
         for (enrolment, received) in &mut self.workers {
-            let orders =
-                self.board.step(self.now, |board| Some(board.hear_from(*enrolment)?.orders_after(*received))).0;
-            for order in orders.into_iter().flatten() {
-                *received += 1;
+            for order in self.board.step(self.now, |board| exchange(board, *enrolment, received)).0.unwrap_or_default()
+            {
                 match order {
                     Order::Run(assignment) => {
                         self.holders.insert(assignment.attempt.id, enrolment.worker);
                         attempts.push(assignment.attempt);
                         self.recomputations.extend(assignment.run.recompute.map(|_| assignment.run));
                     }
-                    Order::Stop(id) => self.stopped.push(id),
+                    Order::Stop(id) | Order::Recall(id) => self.stopped.push(id),
                     Order::Forget(job) => self.forgotten.push(job),
                     Order::Route(_, routes) => self.routes.push(routes),
                     Order::Save { runs, .. } => {
@@ -210,6 +208,14 @@ impl Scenario {
     fn commit(&mut self, attempt: Attempt) {
         self.end(attempt, AttemptVerdict::Committed(Win::default()));
     }
+}
+
+/// Sends a heartbeat, and returns the orders of the answer. Gives nothing if the enrolment has ended.
+fn exchange(board: &mut Board, enrolment: Enrolment, received: &mut u64) -> Option<Vec<Order>> {
+    let disk_wait = board.fleet.enrolled(enrolment)?.health.disk_wait;
+    board.note_report(enrolment, *received, News { disk_wait, ..News::default() })?;
+    *received += 1;
+    board.take_orders(enrolment, true, true)?.map(|message| message.orders)
 }
 
 /// Map `n` has its input on `w{n % 2}`.

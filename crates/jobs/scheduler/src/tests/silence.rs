@@ -47,16 +47,51 @@ pub(super) fn falling_silent() -> (Scenario, Attempt, (Enrolment, u64)) {
 }
 
 #[test]
-fn a_report_that_comes_again_after_its_attempt_has_ended_does_not_hold_the_task() {
+fn punctual_heartbeats_do_not_put_off_the_suspicion_of_a_worker_that_stops() {
+    let mut scenario = Scenario::new(&[1, 1]);
+    let workers = std::mem::take(&mut scenario.workers);
+    let gap_ms = SchedulerTimeouts::default().heartbeat_gap().as_millis().next_multiple_of(50) as u32;
+    for _ in 0..10 {
+        scenario.pass(gap_ms, true);
+        workers.iter().for_each(|&(enrolment, _)| _ = scenario.step(|board| exchange(board, enrolment, &mut 0)));
+    }
+    for _ in 0..2 {
+        scenario.pass(gap_ms, true);
+        scenario.step(|board| exchange(board, workers[0].0, &mut 0));
+    }
+    scenario.pass(1250 - 2 * gap_ms, true);
+    assert_eq!(scenario.trusted(), 1);
+}
+
+#[test]
+fn an_end_is_confirmed_with_the_next_order_or_heartbeat_and_then_forgotten() {
+    let mut scenario = Scenario::new(&[1]);
+    scenario.submit(0, "ann", 2);
+    let (first, (enrolment, _)) = (scenario.only(Stage::Map), scenario.workers[0]);
+    scenario.commit(first);
+    let next = scenario.board.take_orders(enrolment, false, false).flatten().unwrap();
+    let ([Order::Run(second)], false) = (&next.orders[..], next.wants_slots) else { panic!("{next:?}") };
+    assert_eq!((&next.confirmed[..], next.backup.keep.len()), (&[first.id][..], 1));
+
+    scenario.holders.insert(second.attempt.id, enrolment.worker);
+    scenario.commit(second.attempt);
+    assert!(scenario.board.take_orders(enrolment, false, false).unwrap().is_none());
+    assert_eq!(scenario.board.take_orders(enrolment, false, true).flatten().unwrap().confirmed, [second.attempt.id]);
+    scenario.board.note_report(enrolment, u64::MAX, News::default());
+    assert!(scenario.board.fleet.workers[&enrolment.worker].outbox.heard_ends.is_empty());
+}
+
+#[test]
+fn a_start_that_is_reported_late_counts_from_when_it_happened() {
     let mut scenario = Scenario::new(&[1]);
     scenario.submit(0, "ann", 1);
-    let (attempt, worker) = (scenario.only(Stage::Map), scenario.workers[0].0.worker);
-    for (number, progress) in [(0, Some(RUNNING)), (1, Some(AttemptProgress::Returned)), (2, None), (0, Some(RUNNING))]
-    {
-        let updates = Vec::from_iter(progress.map(|progress| Update { attempt, progress }));
-        scenario.step(|board| board.note_report(worker, number, updates));
-    }
-    assert!(scenario.board.running_attempts(JOB).all(|(id, _)| id != attempt.id));
+    let (attempt, (enrolment, _)) = (scenario.only(Stage::Map), scenario.workers[0]);
+    scenario.pass(500, true);
+    let (updates, starts) =
+        (vec![Update { attempt, progress: RUNNING }], vec![(attempt.id, Duration::from_millis(400))]);
+    scenario.step(|board| board.note_report(enrolment, 0, News { updates, starts, ..News::default() }));
+    let (_, line) = scenario.board.running_attempts(JOB).next().unwrap();
+    assert_eq!((line.queued_ms, line.duration_ms), (100, 400));
 }
 
 #[test]
@@ -207,7 +242,7 @@ fn workers_that_grow_slow_together_are_not_suspected() {
     for (turns, ms) in [(8, 50), (20, 50), (40, 50), (40, 100), (40, 150), (40, 150)] {
         for some in all.chunks(all.len() / turns) {
             some.iter().for_each(|(enrolment, _)| scenario.step(|board| board.hear_heartbeat(enrolment.worker)));
-            some.iter().for_each(|&(enrolment, _)| _ = scenario.board.hear_from(enrolment).unwrap().orders_after(0));
+            some.iter().for_each(|&(enrolment, _)| _ = exchange(&mut scenario.board, enrolment, &mut 0).unwrap());
             scenario.pass(ms, true);
             assert_eq!(scenario.trusted(), 40);
         }

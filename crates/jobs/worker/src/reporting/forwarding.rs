@@ -13,7 +13,7 @@ pub(crate) enum ToPredecessor {
     Confirmed(Vec<AttemptId>),
     /// No scheduler serves it, until it next confirms something.
     Unenrolled,
-    /// Only `Stop`, `Show`, and those about a script that has begun.
+    /// Only `Stop`, `Recall`, `Show`, and those about a script that has begun.
     Order(Box<Order>),
 }
 

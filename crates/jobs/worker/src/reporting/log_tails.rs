@@ -7,14 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pactfs_job_api::job::{AttemptId, JobId};
-use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Attempt, Enrolment, LogTail, Request};
+use pactfs_job_api::protocol::{Attempt, LogTail};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::streams::StderrTail;
 
-const TAILS_PER_REQUEST: usize = 64;
+const TAILS_PER_REPORT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct LogTails {
@@ -81,11 +80,9 @@ impl LogTails {
         self.is_due.notify_one();
     }
 
-    /// Returns when the scheduler no longer takes them.
-    pub async fn send(&self, link: &SchedulerLink, enrolment: Enrolment) {
-        // It may be a new scheduler.
+    /// Call it after enrolling, since the scheduler may be a new one.
+    pub fn repeat_waits(&self) {
         self.table.lock().values_mut().for_each(|shown| shown.is_due = shown.wait().is_some());
-        while link.call_same(&Request::LogTails { enrolment, log_tails: self.due().await }).await.is_some() {}
     }
 
     pub fn pass_on(&self, tails: Vec<LogTail>) {
@@ -112,6 +109,6 @@ impl LogTails {
             LogTail { attempt, stderr, stderr_lines, waiting_for: shown.wait() }
         });
         let passed_on = std::iter::from_fn(|| Some(self.passed_on.lock().pop_first()?.1));
-        due.chain(passed_on).take(TAILS_PER_REQUEST).collect()
+        due.chain(passed_on).take(TAILS_PER_REPORT).collect()
     }
 }

@@ -3,7 +3,7 @@
 //!
 //! | module | tells it |
 //! |---|---|
-//! | `heartbeat` | that the worker is alive, however busy it is |
+//! | `heartbeat` | that the worker is alive, however busy it is, and whether its disk answers |
 //! | `held_attempts` | how far each attempt has got |
 //! | `held_scripts` | which runs of batch scripts it has, and how they ended |
 //! | `log_tails` | what running attempts have written to stderr |

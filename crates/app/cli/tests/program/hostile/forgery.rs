@@ -275,8 +275,8 @@ async fn each_role_has_only_its_own_operations() {
         let scheduler = target.channel::<Scheduling>(&peer.network, "sched1");
         for request in [
             jobs::Request::Enrol(fuzzer.invent()),
-            jobs::Request::Poll { enrolment: fuzzer.invent(), received: 0 },
-            jobs::Request::Report { enrolment: fuzzer.invent(), sent: 0, updates: fuzzer.invent() },
+            jobs::Request::AwaitTerm { worker: fuzzer.invent(), process: 0, after: Default::default() },
+            jobs::Request::Heartbeat { worker: fuzzer.invent(), process: 0, disk_wait: Default::default() },
             jobs::Request::Watch,
         ] {
             let answer = scheduler.call(&request, LONG).await.unwrap();

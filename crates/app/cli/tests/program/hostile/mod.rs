@@ -22,6 +22,7 @@ use bytes::Bytes;
 use pactfs_cluster::ClusterShape;
 use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network};
+use pactfs_job_api::link::SchedulerLink;
 use pactfs_net::{Channel, TlsNetwork};
 use pactfs_types::coordinator::{CoordinatorProtocol, Execute, Executed, Refusal, Request, Response, Start};
 use pactfs_types::datanode::{self, DatanodeProtocol, Put};
@@ -83,6 +84,10 @@ impl Target {
     fn channel<P: Protocol>(&self, network: &Arc<dyn Network>, node: &str) -> Channel<P> {
         let node = self.cluster.node(node).unwrap();
         Channel::new(&Host::current(), network, node.addr, node.role)
+    }
+
+    fn scheduler_link(&self, network: &Arc<dyn Network>) -> SchedulerLink {
+        SchedulerLink::new(&Host::current(), network, &self.cluster.client_config().unwrap().roster)
     }
 
     #[track_caller]

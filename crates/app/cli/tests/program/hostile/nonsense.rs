@@ -156,7 +156,8 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
 async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
     let (target, mut fuzzer) = (Target::with_jobs(), Fuzzer::default());
     let scheduler = |role, name| target.channel::<Scheduling>(&target.peer(role, name).network, "sched1");
-    let (eve, rogue) = (scheduler(Role::User, "eve"), scheduler(Role::Worker, "rogue"));
+    let (eve, rogue) =
+        (scheduler(Role::User, "eve"), target.scheduler_link(&target.peer(Role::Worker, "rogue").network));
     let call = async |channel: &Channel<Scheduling>, request: jobs::Request, body: Bytes| {
         channel.call_with_body(&request, body, LONG).await.unwrap_or_else(|error| panic!("{error}: {request:?}")).0
     };
@@ -174,17 +175,14 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
             .unwrap();
 
         let enrol = jobs::Enrol { worker: "rogue".parse().unwrap(), term_seen: Default::default(), ..fuzzer.invent() };
-        let enrolled = call(&rogue, jobs::Request::Enrol(enrol), Bytes::new()).await;
-        let Ok(jobs::Response::Enrolled(enrolment)) = enrolled else { panic!("{enrolled:?}") };
-        let mut given = Vec::new();
-        if let Ok(jobs::Response::Orders(orders)) =
-            call(&rogue, jobs::Request::Poll { enrolment, received: 0 }, Bytes::new()).await
-        {
-            given.extend(orders.into_iter().filter_map(|order| match order {
-                jobs::Order::Run(assignment) => Some(assignment.attempt),
-                _ => None,
-            }));
-        }
+        let mut stream = rogue.enrol(enrol).await.unwrap();
+        // Its orders come once the job has been planned.
+        tokio::time::sleep(jobs::HOLD_TIME).await;
+        let orders = stream.next_orders().await.into_iter().flat_map(|message| message.orders);
+        let given = Vec::from_iter(orders.filter_map(|order| match order {
+            jobs::Order::Run(assignment) => Some(assignment.attempt),
+            _ => None,
+        }));
         for _ in 0..100 {
             let mut updates: Vec<jobs::Update> = fuzzer.invent();
             for update in updates.iter_mut().filter(|_| !given.is_empty()) {
@@ -192,7 +190,8 @@ async fn the_scheduler_takes_any_request_from_a_user_or_a_worker() {
                 update.attempt =
                     if fuzzer.one_in(2) { real } else { jobs::Attempt { job: real.job, ..update.attempt } };
             }
-            _ = call(&rogue, jobs::Request::Report { enrolment, sent: 0, updates }, Bytes::new()).await;
+            let starts = updates.iter().map(|update| (update.attempt.id, fuzzer.invent())).collect();
+            stream.send(jobs::News { updates, starts, ..fuzzer.invent() });
             _ = call(&eve, fuzzer.invent(), Bytes::new()).await;
         }
         let cancel = |holder| jobs::Request::Cancel {

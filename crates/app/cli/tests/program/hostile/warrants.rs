@@ -2,7 +2,7 @@
 
 use pactfs_job_api::Resources;
 use pactfs_job_api::job::{JobId, Term};
-use pactfs_job_api::protocol::{self as jobs, Enrol, EnrolId, Order, Scheduling};
+use pactfs_job_api::protocol::{self as jobs, Enrol, EnrolId, Order};
 use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::SideRead;
 use pactfs_types::coordinator::{Held, Outcome, Renewal};
@@ -11,8 +11,8 @@ use pactfs_types::op::Answer;
 
 use super::*;
 
-fn enrolment_of(name: &str) -> jobs::Request {
-    jobs::Request::Enrol(Enrol {
+fn enrolment_of(name: &str) -> Enrol {
+    Enrol {
         counted: Default::default(),
         worker: name.parse().unwrap(),
         enrol_id: EnrolId { process: rand::random(), number: 0 },
@@ -24,21 +24,19 @@ fn enrolment_of(name: &str) -> jobs::Request {
         held_runs: Vec::new(),
         scripts: None,
         lines: Vec::new(),
-    })
+    }
 }
 
 /// Enrols until it is handed a job.
-async fn await_warrant(scheduler: &Channel<Scheduling>) -> Warrant {
+async fn await_warrant(scheduler: &SchedulerLink) -> Warrant {
     loop {
-        let Ok(Ok(jobs::Response::Enrolled(enrolment))) = scheduler.call(&enrolment_of("thief"), LONG).await else {
-            continue;
-        };
-        if let Ok(Ok(jobs::Response::Orders(orders))) =
-            scheduler.call(&jobs::Request::Poll { enrolment, received: 0 }, LONG).await
-            && let Some(Order::Learn(job)) = orders.first()
+        if let Some(mut stream) = scheduler.enrol(enrolment_of("thief")).await
+            && let Some(message) = stream.next_orders().await
+            && let Some(Order::Learn(job)) = message.orders.first()
         {
             return job.warrant();
         }
+        tokio::time::sleep(jobs::HOLD_TIME).await;
     }
 }
 
@@ -58,8 +56,8 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
         ));
     }
     let thief = target.peer(Role::Worker, "thief");
-    let scheduler = target.channel::<Scheduling>(&thief.network, "sched1");
-    let as_another = scheduler.call(&enrolment_of("worker1"), LONG).await.unwrap();
+    let scheduler = target.scheduler_link(&thief.network);
+    let as_another = scheduler.call(&jobs::Request::Enrol(enrolment_of("worker1")), Bytes::new(), LONG).await;
     assert!(matches!(&as_another, Err(jobs::Refusal::Failed(it)) if it.kind == ErrorKind::Denied), "{as_another:?}");
     target.cluster.sh("pactfs --cluster ada.toml job submit ada.job");
     let warrant = await_warrant(&scheduler).await;
@@ -153,7 +151,7 @@ async fn a_failover_does_not_let_a_worker_keep_the_transactions_of_an_ended_job(
     target.cluster.sh(r#"echo x | pactfs put - /in
         printf '%s\n' 'name = "job"' 'input = ["/in"]' 'output = "/out"' 'map.command = "cat"' > job; pactfs job submit job"#);
     let worker = target.peer(Role::Worker, "thief");
-    let warrant = await_warrant(&target.channel::<Scheduling>(&worker.network, "sched1")).await;
+    let warrant = await_warrant(&target.scheduler_link(&worker.network)).await;
     let opening = Request::OpenSession { as_user: Some(Delegation::Job(warrant.clone())), host: None, first: None };
     let Ok(Response::Session { id: session, .. }) = worker.ask(opening).await else { panic!("it has no session") };
     let renew = async |worker: &Peer<'_>, warranted: Vec<u64>| {

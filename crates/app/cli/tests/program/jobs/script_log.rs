@@ -8,8 +8,9 @@ use bytes::Bytes;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Network};
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, Request, Response};
+use pactfs_job_api::protocol::{Enrol, EnrolId, Order};
 use pactfs_job_api::scripts::*;
+use pactfs_job_api::worker_stream::WorkerStream;
 use pactfs_job_api::{Resources, ScriptClient};
 use pactfs_net::TlsNetwork;
 use pactfs_types::{ErrorKind, Identity, Role};
@@ -25,8 +26,7 @@ struct PlayedWorker {
     client: Client,
     held: Vec<ScriptUpdate>,
     enrolments: u64,
-    /// With the number of orders received.
-    enrolment: Option<(Enrolment, u64)>,
+    stream: Option<WorkerStream>,
     orders: VecDeque<Order>,
 }
 
@@ -53,7 +53,7 @@ fn only(script: impl Into<ScriptRef>) -> ScriptFilter {
 impl PlayedWorker {
     fn new(rig: &Rig) -> Self {
         let (link, client) = connect(rig, Role::Worker, "played");
-        Self { link, client, held: Vec::new(), enrolments: 0, enrolment: None, orders: VecDeque::new() }
+        Self { link, client, held: Vec::new(), enrolments: 0, stream: None, orders: VecDeque::new() }
     }
 
     async fn enrol(&mut self) {
@@ -72,31 +72,21 @@ impl PlayedWorker {
             lines,
             counted,
         };
-        match self.link.call(&Request::Enrol(enrol), Bytes::new(), LONG).await {
-            Ok(Response::Enrolled(enrolment)) => self.enrolment = Some((enrolment, 0)),
-            other => panic!("{other:?}"),
-        }
+        (self.stream, self.orders) = (self.link.enrol(enrol).await, VecDeque::new());
     }
 
     async fn next_order(&mut self) -> ScriptOrder {
         let deadline = Host::current().now() + LONG;
         loop {
             assert!(Host::current().now() < deadline, "no order came");
-            match (self.orders.pop_front(), self.enrolment.take()) {
-                (Some(Order::Script(order)), enrolment) => {
-                    self.enrolment = enrolment;
-                    return order;
-                }
+            match (self.orders.pop_front(), &mut self.stream) {
+                (Some(Order::Script(order)), _) => return order,
                 (Some(other), _) => panic!("{other:?}"),
                 (None, None) => self.enrol().await,
-                (None, Some((enrolment, received))) => {
-                    if let Some(Response::Orders(orders)) =
-                        self.link.call_same(&Request::Poll { enrolment, received }).await
-                    {
-                        (self.enrolment, self.orders) =
-                            (Some((enrolment, received + orders.len() as u64)), orders.into());
-                    }
-                }
+                (None, Some(stream)) => match stream.next_orders().await {
+                    Some(message) => self.orders = message.orders.into(),
+                    None => self.stream = None,
+                },
             }
         }
     }

@@ -193,12 +193,12 @@ impl Site {
     }
 
     pub fn poll(&mut self, nth: usize) {
-        let ModelWorker { enrolment, received, .. } = self.workers[nth];
-        let orders = self.step(|board| Some(board.hear_from(enrolment?)?.orders_after(received)));
+        let ModelWorker { enrolment, mut received, .. } = self.workers[nth];
+        let orders = self.step(|board| crate::tests::exchange(board, enrolment?, &mut received));
         let worker = &mut self.workers[nth];
         worker.enrolment = enrolment.filter(|_| orders.is_some());
+        worker.received = received;
         for order in orders.into_iter().flatten() {
-            worker.received += 1;
             match order {
                 Order::Script(ScriptOrder::Run(run)) => {
                     assert!(self.begun.insert(run.id()), "run {} has started twice", run.id());
