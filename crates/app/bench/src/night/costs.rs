@@ -60,6 +60,12 @@ impl Reading {
         }
         if self.scheduler.scheduler == before.scheduler.scheduler {
             report = report.with("scheduler_us_per_task", per_task(self.scheduler.cpu_us, before.scheduler.cpu_us));
+            let (now, then) = (self.scheduler.messages, before.scheduler.messages);
+            let per_task = |after: u64, before: u64| after.saturating_sub(before) as f64 / tasks as f64;
+            report = report
+                .with("scheduler_calls_per_task", per_task(now.received, then.received))
+                .with("worker_heartbeats_per_task", per_task(now.heartbeats, then.heartbeats))
+                .with("order_messages_per_task", per_task(now.sent, then.sent));
         }
         report
     }

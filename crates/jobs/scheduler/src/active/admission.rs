@@ -19,7 +19,7 @@ use pactfs_job_api::protocol::{HOLD_TIME, Holder, Refusal};
 use pactfs_job_api::spec::{Lines, Mistake, Spec};
 use pactfs_job_api::submission::without_empty_folders;
 use pactfs_job_api::{JobState, JobStatus, Stage, StageStatus};
-use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result};
+use pactfs_types::{Error, Format, FsPath, Identity, KeyGeneration, Result, User};
 
 use pactfs_net::formats;
 
@@ -74,6 +74,10 @@ impl Drop for Place<'_> {
     }
 }
 
+fn user_of(key: &Identity) -> Result<User> {
+    key.user().ok_or_else(|| Error::denied(format!("a {} may not run jobs", key.role.name())))
+}
+
 fn check_meant(named: &NameRecord, holder: Option<Holder>) -> Result<(), Refusal> {
     if holder == Some(named.holder()) { Ok(()) } else { Err(Refusal::HeldBy(named.holder())) }
 }
@@ -81,7 +85,9 @@ fn check_meant(named: &NameRecord, holder: Option<Holder>) -> Result<(), Refusal
 impl Active {
     pub async fn submit(self: &Arc<Self>, key: &Identity, it: Submitted<'_>) -> Result<JobStatus, Refusal> {
         let (mut spec, lines) = Spec::parse(it.text).map_err(Refusal::Mistake)?;
-        let submitter = self.submitter_with(key).await?;
+        let name = JobName { user: user_of(key)?.name, name: spec.name.clone() };
+        let (submitter, holder) = tokio::join!(self.submitter_with(key), self.settled(&name));
+        let (submitter, mut first_holder) = (submitter?, Some(holder));
         let user = &submitter.user;
         // In the oldest format that holds all of it, so that it is the same to every release.
         let format = spec.oldest_format();
@@ -91,16 +97,19 @@ impl Active {
         // Before format 7 a job ships no empty folder. A later one's digest is hashed twice, so that it never passes for such a job's.
         let older_bundle = without_empty_folders(&it.bundle);
         let digests = [hash(&older_bundle), blake3::hash(&hash(&it.bundle)).into()];
-        let is_older = it.bundle.is_empty() || self.ledger.client.status().await?.format < Format(7);
+        let is_older = it.bundle.is_empty()
+            || (formats::in_force() < Format(7) && self.ledger.client.status().await?.format < Format(7));
         let (bundle, digest) = if is_older { (older_bundle, digests[0]) } else { (it.bundle, digests[1]) };
         let keys = match format {
             Format(4) => "`queue`, `resources` or `logs`",
             _ => "`allow_missing_eof`, `own_data` or `keep_replaced`",
         };
         self.await_format(format, keys).await?;
-        let name = JobName { user: user.name.clone(), name: spec.name.clone() };
         loop {
-            let holder = self.settled(&name).await?;
+            let holder = match first_holder.take() {
+                Some(holder) => holder?,
+                None => self.settled(&name).await?,
+            };
             if let Some(holder) = &holder {
                 if let Some(repeated) = self.answer_again(holder, it.nonce) {
                     return Ok(repeated);
@@ -285,7 +294,7 @@ impl Active {
         if key.generation != KeyGeneration::default() {
             self.await_format(Format(2), "a registered user's new key").await?;
         }
-        let user = match key.user().ok_or_else(|| Error::denied(format!("a {} may not run jobs", key.role.name())))? {
+        let user = match user_of(key)? {
             user if user.superuser => user,
             user => self.ledger.client.acting_for(user).whoami().await?,
         };

@@ -22,7 +22,7 @@ use crate::ledger::{await_room, persist};
 use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::{InputFiles, both};
 use crate::planning::provenance::{self, Manifest};
-use crate::planning::splits::{MapTask, SplitPlanner};
+use crate::planning::splits::{MapTask, SplitPlanner, hosts_of_datanodes, refuse_own_output};
 use crate::progress::{DeferredAction, JobProgress};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
@@ -124,24 +124,26 @@ impl Active {
         let submitter = &self.submitter(&job.submitter());
         loop {
             let mut room = self.budget.reserve(&job.user.name).await;
-            let files = submitter.at(&job.pin);
+            let pinned = submitter.at(&job.pin);
             // A new job that cannot store the current rules runs only if they make no difference to it.
             let must_suit_both = job.rules == InputRules::FirstRelease && !has_past;
             let rules = if must_suit_both { InputRules::Current } else { job.rules };
             let mut planner = SplitPlanner {
                 host: &self.host,
-                submitter,
-                files,
+                files: pinned.clone(),
                 spec: &job.spec,
                 rules,
                 must_suit_both,
                 room: &mut room,
             };
             let planned = async {
-                let (inputs, left_out) = planner.find_inputs().await?;
+                let ((inputs, left_out), hosts) =
+                    tokio::try_join!(planner.find_inputs(), hosts_of_datanodes(submitter, &job.spec))?;
                 self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.left_out = left_out));
-                let mut maps = planner.cut(&inputs).await?;
-                planner.find_hosts(&mut maps).await.map(|()| (inputs, maps))
+                let (checked, maps) =
+                    tokio::join!(refuse_own_output(&pinned, &job.spec, &inputs), planner.cut(&inputs));
+                let mut maps = checked.and(maps)?;
+                planner.find_hosts(&mut maps, &hosts).await.map(|()| (inputs, maps))
             };
             let planned = planned.await;
             room.end_planning();

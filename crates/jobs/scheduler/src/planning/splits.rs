@@ -90,7 +90,6 @@ impl MapTask {
 /// Reads a job's input, as `files` shows it.
 pub(crate) struct SplitPlanner<'a> {
     pub host: &'a Host,
-    pub submitter: &'a Client,
     pub files: Files,
     pub spec: &'a Spec,
     pub rules: InputRules,
@@ -108,7 +107,7 @@ impl SplitPlanner<'_> {
         if let Some(left_out) = &left_out {
             self.note_difference(left_out)?;
         }
-        self.refuse_own_output(&found).await.map(|()| (found, left_out))
+        Ok((found, left_out))
     }
 
     fn note_difference(&self, what: &str) -> Result<()> {
@@ -119,21 +118,6 @@ impl SplitPlanner<'_> {
         Err(Error::invalid(format!(
             "{what}; the release before would plan it otherwise, so {refusal}; then submit it again"
         )))
-    }
-
-    /// A job whose output lies within its input would count each record once more every time that it is run again.
-    async fn refuse_own_output(&self, found: &InputFiles) -> Result<()> {
-        let output = &self.spec.output;
-        if self.spec.input.iter().any(|input| input == output || input.below(output).is_some()) {
-            return Ok(());
-        }
-        match inputs::first_within(&self.files, found, output).await? {
-            Some(path) => Err(Error::invalid(format!(
-                "the input takes in {path}, which is the job's own earlier output; \
-                 put the output elsewhere, or if you mean to read it, name {output} in `input`"
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// The tasks, in the order of their files. The reservation is left at what the job needs while it runs.
@@ -233,17 +217,15 @@ impl SplitPlanner<'_> {
         self.files.read_many(&ranges).await
     }
 
-    pub async fn find_hosts(&self, tasks: &mut [MapTask]) -> Result<()> {
-        if self.spec.format == InputFormat::EachLine {
+    pub async fn find_hosts(&self, tasks: &mut [MapTask], hosts: &FxHashMap<NodeName, Arc<str>>) -> Result<()> {
+        if hosts.is_empty() {
             return Ok(());
         }
-        let datanodes = self.submitter.datanodes().await?;
-        let hosts: FxHashMap<_, Arc<str>> = datanodes.iter().map(|node| (node.name, node.host[..].into())).collect();
         if let Some(first) = hosts.values().next().filter(|first| hosts.values().all(|host| host == *first)) {
             tasks.iter_mut().for_each(|task| task.hosts = vec![first.clone()]);
             return Ok(());
         }
-        let batches = Vec::from_iter(tasks.chunks_mut(BATCH).map(|tasks| self.locate(tasks, &hosts)));
+        let batches = Vec::from_iter(tasks.chunks_mut(BATCH).map(|tasks| self.locate(tasks, hosts)));
         stream::iter(batches).buffer_unordered(LOCATING_BATCHES_AT_ONCE).try_collect().await
     }
 
@@ -262,6 +244,27 @@ impl SplitPlanner<'_> {
             }
         }
         Ok(())
+    }
+}
+
+/// The machine of each datanode, unless the job's maps have no use for that.
+pub(crate) async fn hosts_of_datanodes(submitter: &Client, spec: &Spec) -> Result<FxHashMap<NodeName, Arc<str>>> {
+    let datanodes = if spec.format == InputFormat::EachLine { Vec::new() } else { submitter.datanodes().await? };
+    Ok(datanodes.iter().map(|node| (node.name, node.host[..].into())).collect())
+}
+
+/// A job whose output lies within its input would count each record once more every time that it is run again.
+pub(crate) async fn refuse_own_output(files: &Files, spec: &Spec, found: &InputFiles) -> Result<()> {
+    let output = &spec.output;
+    if spec.input.iter().any(|input| input == output || input.below(output).is_some()) {
+        return Ok(());
+    }
+    match inputs::first_within(files, found, output).await? {
+        Some(path) => Err(Error::invalid(format!(
+            "the input takes in {path}, which is the job's own earlier output; \
+             put the output elsewhere, or if you mean to read it, name {output} in `input`"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -41,6 +41,7 @@ mod revoking;
 mod rewriting;
 mod rig;
 mod rights;
+mod round_trips;
 mod scheduling;
 mod script_faults;
 mod script_log;

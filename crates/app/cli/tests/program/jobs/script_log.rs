@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pactfs_client::{Client, Options};
 use pactfs_host::{Host, Network};
 use pactfs_job_api::link::SchedulerLink;
