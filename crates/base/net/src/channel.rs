@@ -1,21 +1,27 @@
 //! The RPC client, which multiplexes any number of concurrent calls to one server over one connection.
 
 use std::marker::PhantomData;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{Either, Shared, select};
 use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, FrameSender, Host, Network, Task};
 use pactfs_types::wire::Protocol;
 use pactfs_types::{Format, Role};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 /// A connection is closed after between one and two of these without a call, so nobody stays connected to everybody.
 const IDLE_TIME: Duration = Duration::from_secs(15);
+/// How long an idle connection stays open if it has one of the [`KEPT_CONNECTIONS`] permits.
+const KEPT_IDLE_TIME: Duration = Duration::from_secs(600);
 /// A connection that has been silent for this long when a call times out is replaced. After a partition TCP itself may
 /// wait minutes before it tries again. Dialing does not count: a peer that is slow to shake hands would only be given
 /// more hands to shake.
@@ -28,6 +34,14 @@ const AHEAD_BYTES_MAX: u64 = 256 << 20;
 
 /// The most that a caller writes on its own thread.
 const LONE_CALL_BYTES_MAX: usize = 16 << 10;
+
+static KEPT_CONNECTIONS: Semaphore = Semaphore::const_new(0);
+
+/// Lets this process keep up to `count` idle connections open for ten minutes. A worker calls this, since its next job
+/// would otherwise begin with a TLS handshake for each datanode and each other worker.
+pub fn keep_idle_connections(count: usize) {
+    KEPT_CONNECTIONS.add_permits(count);
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -73,6 +87,8 @@ struct DialedConnection {
 #[derive(Default)]
 struct Calls {
     waiting: FxHashMap<u64, oneshot::Sender<Frame>>,
+    /// How many calls need a cut to be found at once. Long polls do not count.
+    urgent: usize,
     made: u64,
     answered: u64,
     /// When the first call that has met only silence since was made, and `answered` at that time.
@@ -153,27 +169,56 @@ impl<P: Protocol> Channel<P> {
         body: Bytes,
         give_up: impl Future<Output = ()>,
     ) -> Result<(P::Response, Bytes), CallError> {
-        let (answer, format) = self.dialer.call(&|format| format.encode(request), body, give_up).await?;
-        Ok((format.decode(&answer.head).map_err(|_| CallError::Malformed)?, answer.body))
+        let (pending, answer) = self.dialer.enrol(true);
+        decode(self.dialer.call(&pending, answer, &|format| format.encode(request), body, give_up).await?)
     }
+
+    /// Makes a call that the server holds until it has news. No keepalive probes are sent for it, so waiting costs no
+    /// packets, and a cut is found only by the next call. From when `is_urgent` resolves it is probed like any other.
+    pub async fn long_poll(
+        &self,
+        request: &P::Request,
+        timeout: Duration,
+        is_urgent: impl Future<Output = ()>,
+    ) -> Result<P::Response, CallError> {
+        let (pending, answer) = self.dialer.enrol(false);
+        let give_up = async {
+            let mut time_is_up = pin!(self.dialer.host.sleep(timeout));
+            if let Either::Right(_) = select(&mut time_is_up, pin!(is_urgent)).await {
+                pending.make_urgent();
+                time_is_up.await;
+            }
+        };
+        let encode = |format: Format| format.encode(request);
+        decode(self.dialer.call(&pending, answer, &encode, Bytes::new(), give_up).await?).map(|(response, _)| response)
+    }
+}
+
+fn decode<T: DeserializeOwned>((answer, format): (Frame, Format)) -> Result<(T, Bytes), CallError> {
+    Ok((format.decode(&answer.head).map_err(|_| CallError::Malformed)?, answer.body))
 }
 
 impl ChannelDialer {
     /// The request is encoded only once the connection's format is known.
     async fn call(
-        self: &Arc<Self>,
+        &self,
+        pending: &PendingCall,
+        answer: oneshot::Receiver<Frame>,
         encode: &(dyn Fn(Format) -> Bytes + Sync),
         body: Bytes,
         give_up: impl Future<Output = ()>,
     ) -> Result<(Frame, Format), CallError> {
-        let (pending, answer) = self.enrol();
         let exchange = async {
             let dialed = match pending.line.dialed.peek() {
                 Some(dialed) => dialed.clone(),
                 None => pending.line.dialed.clone().await,
             };
             let (sender, format) = dialed.map_err(|_| CallError::Closed)?.map_err(CallError::Unreachable)?;
+            // Even a long poll ends the rest for a moment, so that the detector looks whether its request has arrived.
             sender.set_resting(false);
+            if !pending.is_urgent.load(Ordering::Relaxed) {
+                pending.line.update_resting(&pending.line.calls.lock());
+            }
             let head = encode(format);
             if head.len() + body.len() > FRAME_BYTES_MAX {
                 return Err(CallError::Malformed);
@@ -203,7 +248,7 @@ impl ChannelDialer {
     }
 
     /// Gives a call its number on a connection that is open or being dialed.
-    fn enrol(self: &Arc<Self>) -> (PendingCall, oneshot::Receiver<Frame>) {
+    fn enrol(self: &Arc<Self>, is_urgent: bool) -> (PendingCall, oneshot::Receiver<Frame>) {
         let mut current = self.current.lock();
         loop {
             let line = current.get_or_insert_with(|| self.dial()).0.clone();
@@ -218,9 +263,10 @@ impl ChannelDialer {
             }
             let (call, (deliver, answer)) = (calls.made, oneshot::channel());
             calls.waiting.insert(call, deliver);
-            let is_alone = calls.waiting.len() == 1;
+            let is_alone = calls.urgent == 0;
+            calls.urgent += usize::from(is_urgent);
             drop(calls);
-            return (PendingCall { line, call, is_alone }, answer);
+            return (PendingCall { line, call, is_alone, is_urgent: is_urgent.into() }, answer);
         }
     }
 
@@ -278,13 +324,20 @@ impl DialedConnection {
         self.dialed.peek()?.as_ref().ok()?.as_ref().ok().map(|(sender, _)| sender)
     }
 
+    /// It takes the locked `calls`, so that it cannot undo what a newer call has set.
+    fn update_resting(&self, calls: &Calls) {
+        if let Some(sender) = self.sender() {
+            sender.set_resting(calls.urgent == 0);
+        }
+    }
+
     fn connected(&self, now: pactfs_host::Instant, connection: &Connection) {
         let mut calls = self.calls.lock();
         (calls.connected_at, calls.detects_cuts) = (Some(now), connection.detects_cuts);
     }
 
     async fn deliver_answers(&self, host: &Host, mut connection: Connection) {
-        let (mut idle_check, mut made_before) = (host.sleep(IDLE_TIME), 0);
+        let (mut idle_check, mut made_before, mut kept) = (host.sleep(IDLE_TIME), 0, None);
         loop {
             tokio::select! {
                 biased;
@@ -300,12 +353,18 @@ impl DialedConnection {
                 }
                 () = &mut idle_check => {
                     let mut calls = self.calls.lock();
-                    if calls.made == made_before && calls.waiting.is_empty() {
+                    let is_idle = calls.made == made_before && calls.waiting.is_empty();
+                    let was_kept = kept.take().is_some();
+                    if is_idle && !was_kept && calls.detects_cuts {
+                        kept = KEPT_CONNECTIONS.try_acquire().ok();
+                    }
+                    if is_idle && kept.is_none() {
                         // Under the same lock as the check, or a new call could slip in and fail for no reason.
                         calls.closed = true;
                         return;
                     }
-                    (idle_check, made_before) = (host.sleep(IDLE_TIME), calls.made);
+                    let time = if kept.is_some() { KEPT_IDLE_TIME } else { IDLE_TIME };
+                    (idle_check, made_before) = (host.sleep(time), calls.made);
                 }
             }
         }
@@ -323,17 +382,25 @@ struct PendingCall {
     line: Arc<DialedConnection>,
     call: u64,
     is_alone: bool,
+    is_urgent: AtomicBool,
+}
+
+impl PendingCall {
+    fn make_urgent(&self) {
+        let mut calls = self.line.calls.lock();
+        calls.urgent += usize::from(!self.is_urgent.swap(true, Ordering::Relaxed));
+        self.line.update_resting(&calls);
+    }
 }
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
         let mut calls = self.line.calls.lock();
         let is_unanswered = calls.waiting.remove(&self.call).is_some();
-        let Some(sender) = self.line.sender() else { return };
-        // Under the lock, so that it cannot undo a newer call's word.
-        sender.set_resting(calls.waiting.is_empty());
+        calls.urgent -= usize::from(*self.is_urgent.get_mut());
+        self.line.update_resting(&calls);
         drop(calls);
-        if is_unanswered && sender.has_room() {
+        if let Some(sender) = self.line.sender().filter(|sender| is_unanswered && sender.has_room()) {
             sender.send(Frame::withdrawing(self.call));
         }
     }

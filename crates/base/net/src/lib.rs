@@ -33,7 +33,7 @@ mod visitor;
 mod vital;
 
 pub use budget::RetryBudget;
-pub use channel::{CallError, Channel};
+pub use channel::{CallError, Channel, keep_idle_connections};
 pub use credentials::{Authority, BadCredentials, Credentials};
 pub use link::{CoordinatorLink, LinkError};
 pub use local::near;

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -75,6 +76,37 @@ struct Link {
     moved: Notify,
     /// Runs for as long as someone waits for a later reign. By [`CallPriority`].
     searches: [Mutex<Weak<Task>>; 2],
+    stalled_calls: StalledCalls,
+}
+
+/// The calls that are waiting for a later reign. Only while there are some do the search's connections look for cuts.
+#[derive(Default)]
+struct StalledCalls {
+    count: AtomicUsize,
+    added: Notify,
+}
+
+struct StalledCall<'a>(&'a StalledCalls);
+
+impl StalledCalls {
+    fn add(&self) -> StalledCall<'_> {
+        self.count.fetch_add(1, Ordering::SeqCst);
+        self.added.notify_waiters();
+        StalledCall(self)
+    }
+
+    async fn until_any(&self) {
+        let added = self.added.notified();
+        if self.count.load(Ordering::SeqCst) == 0 {
+            added.await;
+        }
+    }
+}
+
+impl Drop for StalledCall<'_> {
+    fn drop(&mut self) {
+        self.0.count.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 struct Route {
@@ -137,6 +169,7 @@ impl CoordinatorLink {
             last_held_up: Mutex::default(),
             moved: Notify::new(),
             searches: Default::default(),
+            stalled_calls: StalledCalls::default(),
         }))
     }
 
@@ -166,7 +199,11 @@ impl CoordinatorLink {
     /// Sends `request` until a coordinator answers it. The answer is from the reign returned, or from a later one.
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<(Reign, Response), LinkError> {
         let lane = CallPriority::of(request);
-        let (host, next_reign) = (self.0.host_of(lane), |after| self.next_reign_in(lane, after));
+        let host = self.0.host_of(lane);
+        let next_reign = |after| async move {
+            let _stalled = self.0.stalled_calls.add();
+            self.next_reign_in(lane, after).await
+        };
         let (mut resend_after, mut failed, mut trouble) = (RESEND_AFTER, 0, None);
         let (mut _searching, mut possibly_sent, mut was_busy) = (None, false, false);
         let patience = if matches!(request, Request::Renew(_)) { RENEWAL_PATIENCE } else { PATIENCE };
@@ -403,7 +440,7 @@ impl Link {
                 wait_ms: wait.as_millis() as u32,
                 list_version: Some(self.namenodes.version()),
             };
-            let answer = channel.call(&request, wait * 2).await;
+            let answer = channel.long_poll(&request, wait * 2, self.stalled_calls.until_any()).await;
             self.namenodes.note_poll(name, &answer);
             match answer {
                 Ok(Ok(Response::Reigning(reign))) => {

@@ -127,7 +127,7 @@ impl RevocationList {
             let remembered = (network.identity().role == Role::Datanode).then(|| Box::new(self.remembered()));
             let request =
                 Request::Revocations { other_than: digest, list_version: Some(namenodes.version()), remembered };
-            let answer = namenode.call(&request, REVOCATIONS_HOLD_TIME * 3 / 2).await;
+            let answer = namenode.long_poll(&request, REVOCATIONS_HOLD_TIME * 3 / 2, std::future::pending()).await;
             namenodes.note_poll(at.name, &answer);
             match answer {
                 Ok(Ok(Response::Revocations(list))) => {

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
@@ -20,7 +20,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::cut::{CutDetector, RESTING_PROBE_GAP};
+use crate::cut::{Activity, CutDetector, RESTING_PROBE_GAP};
 
 const READ_BYTES: usize = 128 << 10;
 const UNSENT_BYTES_MAX: libc::c_int = 256 << 10;
@@ -39,8 +39,7 @@ pub(crate) struct AwaitedBytes(Arc<Awaited>);
 #[derive(Default)]
 struct Awaited {
     bytes: AtomicUsize,
-    /// No call waits for an answer.
-    is_resting: AtomicBool,
+    activity: Activity,
 }
 
 impl AwaitedBytes {
@@ -49,7 +48,7 @@ impl AwaitedBytes {
     }
 
     pub fn set_resting(&self, is_resting: bool) {
-        self.0.is_resting.store(is_resting, Ordering::Relaxed);
+        self.0.activity.set_resting(is_resting);
     }
 
     fn low_water_bytes(&self) -> usize {
@@ -143,11 +142,10 @@ impl AsyncRead for Socket {
         let this = self.get_mut();
         if this.unread.is_empty() && this.poll_fill(cx)?.is_pending() {
             this.update_low_water()?;
-            let is_resting = this.awaited.0.is_resting.load(Ordering::Relaxed);
             return this
                 .cut_detector
                 .as_mut()
-                .map_or(Poll::Pending, |detector| detector.poll(&this.stream, is_resting, cx).map(Err));
+                .map_or(Poll::Pending, |detector| detector.poll(&this.stream, &this.awaited.0.activity, cx).map(Err));
         }
         let unread = &mut this.unread;
         let bytes = unread.len().min(out.remaining());

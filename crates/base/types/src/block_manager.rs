@@ -8,6 +8,10 @@
 //! has ended, or if it found a copy missing or corrupt. Reports go on whatever its disk is doing, for they are its
 //! heartbeat. It does not watch for a new coordinator, which needs no report to start work.
 //!
+//! An idle datanode may stay silent for [`Orders::idle_pause_ms`] longer. Meanwhile it keeps a long poll at the coordinator,
+//! which is answered as soon as there is work for it, and it then reports at once. So orders are pushed, and yet they
+//! travel only in answer to a report.
+//!
 //! Each report quotes the [`ReportSequence`] of the last orders, and the block manager hears only one report for each
 //! number. So a report that comes late or twice changes nothing, and one that is heard was written after all earlier
 //! orders had been received or lost. News stays in the datanode's queues until a report that carried it is heard.
@@ -40,6 +44,9 @@ use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reig
 pub const ITEMS_MAX: usize = 4096;
 /// How long a request of `fsck` waits for the end of its work. It is well within any timeout of the caller's.
 pub const POLL_WAIT: Duration = Duration::from_millis(100);
+
+/// How long the coordinator holds a datanode's poll for orders, if there are none.
+pub const ORDERS_HOLD_TIME: Duration = Duration::from_secs(20);
 
 /// What [`Response::Waiting`] says when a request to forget a datanode has made its first change.
 pub const JUST_WRITTEN_OFF: &str = "it is written off, and its blocks are being copied elsewhere";
@@ -203,6 +210,8 @@ pub struct Orders {
     /// news for the next one, and sends that at once.
     pub heard: bool,
     pub pause_ms: u32,
+    /// How much longer to pause, if nobody has used the datanode's disk meanwhile.
+    pub idle_pause_ms: u32,
     /// Takes the place of [`Report::marks`].
     pub mark: Option<HistoryMark>,
     /// It is to tell its readers so, and to keep trying its disk.
@@ -249,6 +258,7 @@ impl Orders {
             is_rolled_back: false,
             heard: false,
             pause_ms: 0,
+            idle_pause_ms: 0,
             mark: None,
             is_sick: false,
             verdicts: Vec::new(),

@@ -173,6 +173,8 @@ pub enum Request {
     /// The coordinator asks this of the other namenodes. Answered by `Namenodes`, or refused as busy until that list is on
     /// the disk. Since format 4.
     StoredNamenodes,
+    /// An idle datanode's long poll. Answered by `HasOrders` as soon as a report would bring it work, or by `Done` after a while.
+    AwaitOrders { datanode: NodeName },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,6 +232,7 @@ pub enum Response {
     Namenodes(NamenodeList),
     /// For what. Since format 4.
     Waiting(String),
+    HasOrders,
 }
 
 /// While it stands, no other client's commit changes the file's bytes.

@@ -131,6 +131,7 @@ impl Datanode {
         });
         let scrubber = Scrubber::recover(host.clone(), disk.clone());
         let reporter = Reporter {
+            name,
             scrubber: scrubber.clone(),
             host: host.vital(),
             work_host: host.clone(),

@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use futures::future::join;
 use pactfs_host::{Disk, Host, Task};
-use pactfs_net::{CoordinatorLink, LinkError};
+use pactfs_net::{Channel, CoordinatorLink, LinkError};
 use pactfs_types::block_manager::{
-    Check, Checked, Fetch, ITEMS_MAX, Location, News, Orders, Probe, Report, ReportSequence, Verdict, Vitals,
+    Check, Checked, Fetch, ITEMS_MAX, Location, News, ORDERS_HOLD_TIME, Orders, Probe, Report, ReportSequence, Verdict,
+    Vitals,
 };
 use pactfs_types::coding::{CodingNews, CodingOrder, CodingProgress};
-use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::coordinator::{CoordinatorProtocol, Request, Response};
 use pactfs_types::history::HistoryMark;
 use pactfs_types::ticket::{Custody, Signed};
-use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation};
+use pactfs_types::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Reign};
 use tokio::sync::{mpsc, watch};
 
 use crate::coding::orders::carry_out;
@@ -41,6 +42,7 @@ const REFUSED_PAUSE: Duration = Duration::from_millis(500);
 
 /// All that the reporter works with.
 pub struct Reporter {
+    pub name: NodeName,
     pub host: Host,
     /// Runs what the coordinator orders, away from the heartbeat's thread.
     pub work_host: Host,
@@ -61,11 +63,23 @@ pub struct Reporter {
 
 /// A reason to report at once.
 enum ReporterEvent {
-    FetchEnded { block: BlockId, whole: Option<CopyId> },
+    FetchEnded {
+        block: BlockId,
+        whole: Option<CopyId>,
+    },
     CheckEnded(Checked, Findings),
     CodingEnded(CodingNews),
     ReadingEnded(Vec<CopyId>, Findings),
     ProbePassed(Probe),
+    /// The coordinator has work for us, or has gone.
+    Woken,
+}
+
+/// How long to wait before the next report, and how much longer if the disk has not been used.
+#[derive(Default)]
+struct Pause {
+    least: Duration,
+    while_idle: Duration,
 }
 
 struct Reporting {
@@ -77,6 +91,8 @@ struct Reporting {
     codings: BTreeMap<(u64, BlockId), Task>,
     reading: Option<Task>,
     probe: Option<Task>,
+    /// The long poll for orders, with the reign whose coordinator it asks.
+    awaiting_orders: Option<(Reign, Task)>,
     events: mpsc::Sender<ReporterEvent>,
     /// The last thing that went wrong, which is logged only once.
     trouble: Option<String>,
@@ -111,16 +127,24 @@ impl Reporter {
             codings: BTreeMap::new(),
             reading: None,
             probe: None,
+            awaiting_orders: None,
             events,
             trouble: None,
         };
         loop {
-            let pause = reporting.report().await;
+            let uses = store.meter.uses();
+            let Pause { least, while_idle } = reporting.report().await;
+            let pausing = async {
+                host.sleep(least).await;
+                if !while_idle.is_zero() && store.meter.uses() == uses && store.usage().load == 0 {
+                    host.sleep(while_idle).await;
+                }
+            };
             tokio::select! {
                 biased;
                 Some(event) = inbox.recv() => reporting.note(event),
                 () = store.found_corrupt() => {}
-                () = host.sleep(pause) => {}
+                () = pausing => {}
             }
             while let Ok(event) = inbox.try_recv() {
                 reporting.note(event);
@@ -131,7 +155,7 @@ impl Reporter {
 
 impl Reporting {
     /// Sends one report, obeys its answer, and returns how long to rest.
-    async fn report(&mut self) -> Duration {
+    async fn report(&mut self) -> Pause {
         let (node, mut news) = (&self.node, self.outbox.news());
         let vitals = node.store.meter.vitals(
             node.host.now(),
@@ -194,9 +218,23 @@ impl Reporting {
         {
             tracing::info!(reign = %orders.sequence.reign, "reporting to the coordinator");
         }
-        let pause = if orders.heard && !overflowed { orders.pause_ms } else { 0 };
+        let [least, while_idle] = [orders.pause_ms, orders.idle_pause_ms].map(|ms| Duration::from_millis(ms.into()));
+        let pause = if orders.heard && !overflowed { Pause { least, while_idle } } else { Pause::default() };
+        if !pause.while_idle.is_zero() {
+            self.await_orders(orders.sequence.reign);
+        }
         self.obey(&news, &marks, orders).await;
-        Duration::from_millis(pause.into())
+        pause
+    }
+
+    /// Keeps a long poll at the coordinator of `reign`, until that is answered with work.
+    fn await_orders(&mut self, reign: Reign) {
+        let Reporter { name, host, link, .. } = &self.node;
+        if self.awaiting_orders.as_ref().is_none_or(|(polled, _)| *polled != reign)
+            && let Some(coordinator) = link.coordinator().and_then(|name| link.channel_to(name))
+        {
+            self.awaiting_orders = Some((reign, host.spawn(poll_for_orders(coordinator, *name, self.events.clone()))));
+        }
     }
 
     async fn obey(&mut self, news: &News, quoted: &[HistoryMark], mut orders: Orders) {
@@ -247,7 +285,7 @@ impl Reporting {
                     self.node.witness.set_filesystem(filesystem);
                 }
                 Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                    host.sleep(self.complain("the disk is too full to record its filesystem".to_owned())).await;
+                    host.sleep(self.complain("the disk is too full to record its filesystem".to_owned()).least).await;
                 }
                 Err(error) => host.halt(&format!("the disk failed to record its filesystem: {error}")),
             }
@@ -313,6 +351,7 @@ impl Reporting {
 
     fn note(&mut self, event: ReporterEvent) {
         match event {
+            ReporterEvent::Woken => self.awaiting_orders = None,
             ReporterEvent::CodingEnded(news) => {
                 if self.codings.remove(&(news.id, news.block)).is_some() {
                     self.outbox.coding.push(news);
@@ -336,16 +375,28 @@ impl Reporting {
     }
 
     /// Another filesystem reuses our block ids, so its tickets must get nothing from this disk.
-    fn stop_serving(&mut self, why: String) -> Duration {
+    fn stop_serving(&mut self, why: String) -> Pause {
         self.node.gate.close();
         self.complain(format!("{why}; serving nothing meanwhile"))
     }
 
-    fn complain(&mut self, why: String) -> Duration {
+    fn complain(&mut self, why: String) -> Pause {
         if self.trouble.as_ref() != Some(&why) {
             tracing::warn!(why, "cannot report to the coordinator");
         }
         self.trouble = Some(why);
-        REFUSED_PAUSE
+        Pause { least: REFUSED_PAUSE, ..Pause::default() }
     }
+}
+
+async fn poll_for_orders(
+    coordinator: Channel<CoordinatorProtocol>,
+    datanode: NodeName,
+    events: mpsc::Sender<ReporterEvent>,
+) {
+    let request = Request::AwaitOrders { datanode };
+    // The reports on the same connection find any cut.
+    let poll = || coordinator.long_poll(&request, ORDERS_HOLD_TIME * 2, std::future::pending());
+    while matches!(poll().await, Ok(Ok(Response::Done))) {}
+    _ = events.send(ReporterEvent::Woken).await;
 }

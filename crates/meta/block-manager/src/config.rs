@@ -5,7 +5,7 @@ use std::time::Duration;
 pub struct Config {
     /// How often each background pass takes a step.
     pub tick: Duration,
-    /// How long an idle datanode waits between reports.
+    /// How long a datanode that is in use waits between reports.
     pub heartbeat: Duration,
     /// A datanode that is silent for this long gets no new blocks, and its receipts do not count.
     pub silence_max: Duration,
@@ -32,6 +32,14 @@ pub struct Config {
     pub fetch_retry: Duration,
     /// The time between two looks for fragmented files. A file is compacted once two looks find it unchanged.
     pub compaction_gap: Duration,
+}
+
+impl Config {
+    /// How long an idle datanode waits between reports. One report may be late by more than that again, before the datanode
+    /// counts as down. The background passes measure their patience in heartbeats, so it is at most two of them.
+    pub fn idle_heartbeat(&self) -> Duration {
+        (self.silence_max.saturating_mul(2) / 5).clamp(self.heartbeat, self.heartbeat * 2)
+    }
 }
 
 impl Default for Config {

@@ -1,4 +1,4 @@
-//! What every part of a block manager is given, and none changes: its reign, its rows, and the coordinator that it is part of.
+//! What every part of a block manager is given: its reign, its rows, the coordinator that it is part of, and a way to wake datanodes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::config::Config;
+use crate::wakeups::Wakeups;
 
 /// A short change to the newest rows.
 pub type RowChange = Box<dyn FnOnce(&mut Draft) + Send>;
@@ -55,6 +56,7 @@ pub struct Context {
     pub reign: Reign,
     pub filesystem: FilesystemId,
     pub layout: Layout,
+    pub wakeups: Wakeups,
 }
 
 impl Context {

@@ -196,6 +196,7 @@ impl Copier {
         {
             let order = self.repair_order(&registry, &fetches, reader, &need);
             fetches.start(reader, order, None, now, &self.context.config);
+            self.context.wakeups.wake(reader);
         }
     }
 
@@ -263,6 +264,7 @@ impl Copier {
             let Some(target) = drawn.min_by_key(|it| fetches.fetching_bytes(it.name)) else { return TopUp::Busy };
             let order = self.repair_order(&registry, &fetches, target.name, &block);
             fetches.start(target.name, order, relieving, now, &self.context.config);
+            self.context.wakeups.wake(target.name);
             sites.push(target.site);
             ordered_bytes += u64::from(block.bytes);
         }
@@ -367,6 +369,7 @@ impl Copier {
     /// Orders a fetch that the caller has planned.
     pub fn start(&self, target: NodeName, fetch: Fetch) {
         self.fetches.lock().start(target, fetch, None, self.context.host.now(), &self.context.config);
+        self.context.wakeups.wake(target);
     }
 
     pub fn abandon_all_on(&self, target: NodeName) {

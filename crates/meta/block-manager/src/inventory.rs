@@ -116,11 +116,13 @@ impl Inventories {
         let inventory = inventories.entry(name).or_default();
         inventory.start_over();
         (inventory.reading, inventory.totals) = (true, ReadTotals::default());
+        self.context.wakeups.wake(name);
     }
 
     /// Has a copy read that the rows list.
     pub fn choose(&self, name: NodeName, copy: CopyId) {
         self.by_datanode.lock().entry(name).or_default().chosen.insert(copy);
+        self.context.wakeups.wake(name);
     }
 
     /// Orders no more reading, and forgets what has been found.

@@ -23,6 +23,7 @@
 //!
 //! | module | owns |
 //! |---|---|
+//! | `wakeups` | which idle datanodes have orders waiting |
 //! | `context`, `pass`, `topology` | nothing that changes: the reign and its rows; going round an index; racks and machines |
 //! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
@@ -80,6 +81,7 @@ mod transactions;
 mod uncommitted;
 mod unreadable;
 mod verdicts;
+mod wakeups;
 mod watches;
 
 use std::collections::BTreeMap;
@@ -88,7 +90,7 @@ use std::sync::Arc;
 use pactfs_host::{Host, Task};
 use pactfs_namespace::NewBlock;
 use pactfs_store::Store;
-use pactfs_types::block_manager::{Orders, Report, Request, Response};
+use pactfs_types::block_manager::{ORDERS_HOLD_TIME, Orders, Report, Request, Response};
 use pactfs_types::coding::DATA_FRAGMENTS;
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN, Layout};
 use pactfs_types::coordinator::Refusal;
@@ -183,7 +185,9 @@ impl BlockManager {
     pub fn start(host: Host, setup: Setup, coordinator: Arc<dyn Coordinator>, config: Config) -> Self {
         let Setup { store, key, reign, filesystem, layout } = setup;
         let ticket_key = key.for_tickets();
-        let context = Arc::new(Context { host, config, coordinator, store, ticket_key, reign, filesystem, layout });
+        let wakeups = Default::default();
+        let context =
+            Arc::new(Context { host, config, coordinator, store, ticket_key, reign, filesystem, layout, wakeups });
 
         // Each part is given only parts that were made before it.
         let registry = Registry::load(&context);
@@ -281,6 +285,14 @@ impl BlockManager {
         let disk = proved.ok_or_else(|| Error::denied("this key may not report for that disk"))?.disk;
         self.copier.note_process(disk, process);
         self.reports.answer(&Identity::new(Role::Datanode, &disk), report, has_hung_up).await
+    }
+
+    /// Waits until a report of `datanode` would bring it work. Returns false if there is none for some time.
+    pub async fn await_orders(&self, from: &Identity, datanode: NodeName) -> Result<bool, Error> {
+        if from.role != Role::Datanode || self.registry.read().get(datanode).is_none() {
+            return Err(Error::denied("only a datanode that has reported may wait for orders"));
+        }
+        Ok(self.context.host.timeout(ORDERS_HOLD_TIME, self.context.wakeups.woken(datanode)).await.is_ok())
     }
 
     pub async fn serve(&self, from: &Identity, request: Request) -> Result<Response, Refusal> {

@@ -46,6 +46,7 @@ impl Measurer {
         let Context { host, config, .. } = &*self.context;
         let begun = host.blocking(list_pieces).await;
         *self.measurement.lock() = begun;
+        self.measurement.lock().awaited.keys().for_each(|&name| self.context.wakeups.wake(name));
         let (mut left, mut deadline) = (usize::MAX, host.now());
         loop {
             let awaited = self.measurement.lock().awaited.values().map(BTreeSet::len).sum();

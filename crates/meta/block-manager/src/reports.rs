@@ -146,7 +146,9 @@ impl Reports {
         let _in_hand = HeldTicket::take(&self.registry, name);
         self.registry.watch_connection(name, has_hung_up);
 
-        let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty(), news.has_more);
+        // A survey waits for a report that was written after it began.
+        let is_surveyed = written_in < dialogue.sequence_drawn_in;
+        let (is_idle, has_more) = (news.stored.is_empty() && news.deleted.is_empty() && !is_surveyed, news.has_more);
         let probed = news.probed.filter(|probe| probe.reign == self.context.reign);
         dialogue.has_fetched =
             !news.coding.is_empty() || news.stored.iter().any(|it| self.copier.is_fetching(name, it.copy.block));
@@ -274,6 +276,7 @@ impl Reports {
         verdicts: Vec<Verdict>,
         is_idle: bool,
     ) -> Orders {
+        self.context.wakeups.clear(name);
         let can_delete = !self.registry.read().is(name, Datanode::is_read_only);
         let delete = if can_delete { self.doomed(dialogue, name) } else { Vec::new() };
         let check = self.inventories.next_check(name, dialogue.joined_settled).await;
@@ -283,20 +286,15 @@ impl Reports {
         let coding = self.news.planner.jobs().take_orders(name);
         let is_repairing = is_fetching || !coding.is_empty() || dialogue.has_fetched;
         let more_to_come = is_repairing || delete.len() == ITEMS_MAX || ended.len() == ITEMS_MAX;
-        let heartbeat_ms = (self.context.config.heartbeat.as_millis() as u32).max(1);
-        let pause_ms = if more_to_come {
-            heartbeat_ms.min(self.context.config.tick.as_millis() as u32)
-        } else if is_idle {
-            // Most of a heartbeat's cost is waking a thread for it, so idle datanodes are told to come together.
-            heartbeat_ms - (self.context.coordinator.now_ms() % u64::from(heartbeat_ms)) as u32
-        } else {
-            heartbeat_ms
-        };
         let is_sick = self.registry.read().is(name, |datanode| datanode.sickness().is_some());
         let probe = self.registry.read().due_probe(name).map(|mark| Probe { reign: self.context.reign, mark });
+        let measure = self.news.measurer.orders(name);
+        let has_work = !ended.is_empty() || !delete.is_empty() || !measure.is_empty() || probe.is_some();
+        let (pause_ms, idle_pause_ms) = self.pauses_ms(more_to_come, is_idle && !has_work && !is_sick);
         Orders {
             heard: true,
             pause_ms,
+            idle_pause_ms,
             is_sick,
             verdicts,
             ended,
@@ -306,9 +304,25 @@ impl Reports {
             coding,
             check,
             probe,
-            measure: self.news.measurer.orders(name),
+            measure,
             is_leaving: !self.registry.read().is(name, |it| it.stays() && !it.is_in_maintenance()),
             ..self.no_orders(dialogue)
+        }
+    }
+
+    /// For [`Orders::pause_ms`] and [`Orders::idle_pause_ms`].
+    fn pauses_ms(&self, more_to_come: bool, is_idle: bool) -> (u32, u32) {
+        let config = &self.context.config;
+        let [tick, heartbeat, idle_heartbeat] =
+            [config.tick, config.heartbeat, config.idle_heartbeat()].map(|time| (time.as_millis() as u32).max(1));
+        if more_to_come {
+            (heartbeat.min(tick), 0)
+        } else if is_idle {
+            // Most of a heartbeat's cost is waking a thread for it, so idle datanodes are told to come together.
+            let whole = idle_heartbeat - (self.context.coordinator.now_ms() % u64::from(idle_heartbeat)) as u32;
+            (whole.min(heartbeat), whole.saturating_sub(heartbeat))
+        } else {
+            (heartbeat, 0)
         }
     }
 

@@ -81,6 +81,9 @@ impl Surveyor {
             began: self.registry.write().order_probes(),
             horizon: None,
         });
+        if is_new {
+            self.registry.read().all().for_each(|datanode| self.context.wakeups.wake(datanode.name));
+        }
         // In the sequencer the registry and the rows agree, and the answer is known to be the true coordinator's.
         let (began, awaits_work) = (survey.began, only.is_none() && survey.horizon.is_none());
         let first_stage = move |this: &Self, draft: &mut Draft| {

@@ -40,6 +40,9 @@ const BALLAST_BYTES: u64 = 32 << 20;
 
 const PORT_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// Each takes about 32 KiB at both ends.
+const WORKER_IDLE_CONNECTIONS: usize = 1024;
+
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
 const VITAL_THREADS: usize = 3;
@@ -562,6 +565,7 @@ impl NodeBase {
         config.machine_folders.clone_from(&flags.machine_folders);
         config.slurm_commands = &pactfs_slurm::COMMANDS;
         (config.owns_cgroup, config.restart_grace) = (flags.own_cgroup, flags.restart_grace);
+        pactfs_net::keep_idle_connections(WORKER_IDLE_CONNECTIONS);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats =

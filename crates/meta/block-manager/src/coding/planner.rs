@@ -314,6 +314,7 @@ impl<'a> Plan<'a> {
         let charges = Vec::from_iter(disks.into_iter().map(|name| (name, fragment_bytes)).chain(own_copy));
         let order = CodingOrder { id: host.random(), block: self.id, block_bytes: bytes, checksum, sources, work };
         self.jobs.start(worker, order, &charges, self.rotten.clone(), self.now, config);
+        self.planner.context.wakeups.wake(worker);
         TopUp::Ordered(fragment_bytes.into())
     }
 

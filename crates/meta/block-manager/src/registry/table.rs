@@ -391,7 +391,7 @@ impl DatanodeTable {
             return Duration::ZERO;
         }
         let middle = (silences.len() - 1) / 2;
-        silences.select_nth_unstable(middle).1.saturating_sub(config.heartbeat + config.tick)
+        silences.select_nth_unstable(middle).1.saturating_sub(config.idle_heartbeat() + config.tick)
     }
 
     /// Counts one tick of silence.

@@ -140,6 +140,16 @@ impl Coordinator {
                     self.block_manager.report_of_disk(peer, &custody, *report, move || call.connection.is_closed());
                 Ok(Response::Orders(Box::new(orders.await?)))
             }
+            Request::AwaitOrders { datanode } => {
+                let (block_manager, leadership) = (&self.block_manager, &self.leadership);
+                tokio::select! {
+                    biased;
+                    () = leadership.deposed() => Err(Refusal::NotCoordinator),
+                    has_orders = block_manager.await_orders(peer, datanode) => {
+                        Ok(if has_orders? { Response::HasOrders } else { Response::Done })
+                    }
+                }
+            }
             Request::BlockManager(request) => {
                 let accepts = matches!(request, block_manager::Request::AcceptRollback { .. });
                 if accepts && peer.role == Role::Admin {
