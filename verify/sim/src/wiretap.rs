@@ -77,6 +77,8 @@ pub struct Wiretap {
     pub replaced_disk: Option<NodeName>,
     /// Nobody need ever notice that.
     pub has_a_datanode_rotted: bool,
+    /// How many answers have ordered a datanode to probe its disk.
+    pub probes_ordered: usize,
     is_rolled_back: bool,
 }
 
@@ -202,12 +204,16 @@ impl Wiretap {
         Ok((Some(moment), epoch))
     }
 
-    fn hear_answer(&self, passage: &Passage<'_>) -> Result<Moment, String> {
+    fn hear_answer(&mut self, passage: &Passage<'_>) -> Result<Moment, String> {
         let answer: Result<Response, Refusal> =
             Formats::KNOWN.newest.decode(&passage.frame.head).expect("namenodes send answers");
         match answer {
             Ok(Response::Orders(orders)) if orders.is_rolled_back && !self.is_rolled_back => {
                 Err(format!("a false alarm: {} tells {} of a rollback", passage.from, passage.to))
+            }
+            Ok(Response::Orders(orders)) => {
+                self.probes_ordered += usize::from(orders.probe.is_some());
+                Ok(Moment::Answer)
             }
             _ => Ok(Moment::Answer),
         }

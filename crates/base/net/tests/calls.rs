@@ -203,8 +203,14 @@ async fn a_renewal_shares_its_connection_with_no_other_call() {
     });
     let roster = Roster { namenodes: vec![nn1], arbiters: Vec::new(), schedulers: Vec::new() };
     let link = CoordinatorLink::new(&host, &network(&authority, &ada()), &roster);
-    let renewal =
-        Renewal { session: SessionId(1), reign: Reign(1), next_seq: 0, open: Vec::new(), warrants: Vec::new() };
+    let renewal = Renewal {
+        session: SessionId(1),
+        reign: Reign(1),
+        next_seq: 0,
+        open: Vec::new(),
+        warrants: Vec::new(),
+        watched: Vec::new(),
+    };
     for request in [Request::Datanodes, Request::Renew(renewal)] {
         link.call(&request, host.now() + LONG).await.unwrap();
     }

@@ -69,6 +69,14 @@ fn sh(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
 }
 
+/// `ss` gives the time to the next probe, which is in milliseconds if there is one each second.
+fn has_probe_due() -> bool {
+    let sockets = Command::new("ss").args(["-Hto", "state", "established"]).output().unwrap().stdout;
+    let sockets = String::from_utf8(sockets).unwrap();
+    assert_eq!(sockets.lines().count(), 2, "{sockets}");
+    sockets.contains("ms,")
+}
+
 /// Moves this thread, and so the test and what it starts, to a network of its own.
 fn enter_own_network() -> bool {
     let has_tools = Command::new("sh").args(["-c", "command -v ip && command -v nft"]).output().unwrap();
@@ -135,13 +143,6 @@ async fn a_connection_at_rest_sends_no_probes_and_still_finds_a_cut_once_it_wait
         return;
     }
     let mut pair = Pair::new().await;
-    // `ss` gives the time to the next probe, which is in milliseconds if there is one each second.
-    let has_probe_due = || {
-        let sockets = Command::new("ss").args(["-Hto", "state", "established"]).output().unwrap().stdout;
-        let sockets = String::from_utf8(sockets).unwrap();
-        assert_eq!(sockets.lines().count(), 2, "{sockets}");
-        sockets.contains("ms,")
-    };
     let rests = async {
         while has_probe_due() {
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -156,4 +157,50 @@ async fn a_connection_at_rest_sends_no_probes_and_still_finds_a_cut_once_it_wait
         pair.cut("sport");
     };
     assert_eq!(tokio::join!(channel.call(&(), LONG / 2), cut_once_received).0, Err(CallError::Closed));
+}
+
+#[tokio::test]
+async fn a_long_poll_sends_no_probes_and_finds_a_cut_once_it_is_urgent() {
+    if !enter_own_network() {
+        return;
+    }
+    let pair = Pair::new().await;
+    let rests_and_is_cut = async {
+        while has_probe_due() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        // Long enough for the detector to stop its timer.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(!has_probe_due());
+        pair.cut("sport");
+    };
+    assert_eq!(pair.channel.long_poll(&(), LONG, rests_and_is_cut).await, Err(CallError::Closed));
+}
+
+#[tokio::test]
+async fn a_request_and_its_answer_take_one_segment_each_and_ready_requests_share_one() {
+    if !enter_own_network() {
+        return;
+    }
+    let data_segments = || {
+        let sockets = Command::new("ss").args(["-Hti", "state", "established"]).output().unwrap().stdout;
+        let count = |word: &str| word.strip_prefix("data_segs_out:")?.parse::<u32>().ok();
+        String::from_utf8(sockets).unwrap().split_whitespace().filter_map(count).sum::<u32>()
+    };
+    let Pair { channel, mut served, .. } = Pair::new().await;
+    let before = data_segments();
+    for _ in 0..100 {
+        tokio::join!(channel.call_with_body(&(), vec![0; 1000].into(), LONG), answer_one(&mut served)).0.unwrap();
+    }
+    // A busy machine may send a few again.
+    assert!((200..220).contains(&(data_segments() - before)));
+
+    let before = data_segments();
+    let answering = async {
+        for _ in 0..20 {
+            answer_one(&mut served).await;
+        }
+    };
+    tokio::join!(join_all((0..20).map(|_| channel.call(&(), LONG))), answering);
+    assert!(data_segments() - before < 10);
 }

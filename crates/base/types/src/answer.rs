@@ -55,6 +55,8 @@ pub struct Revalidation {
     /// Every byte that the file had at any position since `after`, and that was overwritten or cut off up to the
     /// snapshot.
     pub overwritten: Vec<Range<u64>>,
+    /// As in [`Located`].
+    pub is_writable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +148,12 @@ pub struct Located {
     pub extents: Vec<Extent>,
     pub blocks: Vec<LocatedBlock>,
     pub version: ReadVersion,
+    /// Whether a write to the file would succeed now, unless the transaction is read-only. It is set only for a
+    /// transaction's short reads, whose client can then defer its first write too.
+    pub is_writable: bool,
+    /// Where the blocks' datanodes are, if they are few and a user has asked outside a transaction. So a client that only
+    /// reads a little need not fetch the list of all datanodes.
+    pub holders: Vec<crate::datanode::DatanodeInfo>,
 }
 
 /// Which file a read has found, and how far its transaction had edited that. Nothing else can change what a

@@ -1,5 +1,7 @@
 //! The coordinator's RPC protocol. Any request may arrive twice or late, and none then does harm.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{self, Revocations};
@@ -16,7 +18,7 @@ use crate::op::{Located, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
 use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire};
+use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, User, block_manager, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
 /// A worker's lasts longer.
@@ -69,6 +71,7 @@ pub enum Request {
     Query { as_user: Option<Delegation>, at: Option<String>, steps: Vec<Step> },
 
     /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
+    /// A worker that shows a job's warrant gets a *shared* session, for all of its jobs, whoever submitted them.
     OpenSession {
         as_user: Option<Delegation>,
         first: Option<SessionId>,
@@ -119,9 +122,6 @@ pub enum Request {
     SideRead(Box<SideRead>),
     /// The coordinator asks this of the other namenodes. Answered by `Room`.
     Room,
-
-    /// Asks which of these open transactions would lose a conflict. It ends none. Answered by `Prognoses`.
-    CheckReads { session: SessionId, watched: Vec<(u64, Watch)> },
 
     /// A datanode that finds no coordinator tells every namenode this about its disk. Answered by `Done`.
     Allegiance {
@@ -188,6 +188,8 @@ pub enum Response {
         id: SessionId,
         layout: Layout,
         lease_ms: u64,
+        /// For no bytes. It is only to be shown with a [`SideRead`].
+        ticket: Signed<ReadTicket>,
         /// Whether the format in force lets a block be sent before its end is known.
         #[serde(with = "Since::<3>")]
         may_stream: bool,
@@ -197,6 +199,10 @@ pub enum Response {
         aborted: Vec<u64>,
         /// The user has joined groups since the session was opened, so new work should begin in another.
         is_outdated: bool,
+        /// Of the watched transactions, in this renewal or an earlier one. Those that are well are left out.
+        prognoses: Vec<(u64, Prognosis)>,
+        /// As in `Session`.
+        ticket: Signed<ReadTicket>,
     },
     Executed(Executed),
     Tickets(Vec<Signed<WriteTicket>>),
@@ -212,9 +218,6 @@ pub enum Response {
     Located(Option<Located>),
     /// None if it cannot measure its disk.
     Room(Option<Room>),
-
-    /// Transactions that are well are left out.
-    Prognoses(Vec<(u64, Prognosis)>),
 
     Leased(FileLease),
     Occupied(Occupant),
@@ -285,11 +288,12 @@ pub enum Prognosis {
     NeedsReplay,
 }
 
-/// Asks where a range of a file is at a transaction's snapshot, so as to spare the coordinator the question.
+/// Asks where a range of a file is at a transaction's snapshot or a job's, so as to spare the coordinator the question.
 /// The answer knows nothing of the transaction's own writes, and counts as read only once it runs `Op::HasRead`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SideRead {
-    pub grant: Signed<Grant>,
+    /// `None` for the snapshot of the job that `warrant` names.
+    pub grant: Option<Signed<Grant>>,
     /// Any that the caller holds. The tickets in the answer expire with it, so only a coordinator ever gives time.
     pub ticket: Signed<ReadTicket>,
     pub path: FsPath,
@@ -313,6 +317,8 @@ pub struct Renewal {
     /// A worker's warrants, each with those of the open transactions that rest on it.
     #[serde(with = "Since::<7>")]
     pub warrants: Vec<(Warrant, Vec<u64>)>,
+    /// Asks which of these open transactions would lose a conflict. That ends none of them.
+    pub watched: Vec<(u64, Watch)>,
 }
 
 /// What a client knows of an open transaction's snapshot.
@@ -336,6 +342,8 @@ pub struct Grant {
     pub rechecks_rights: bool,
     /// Whether it began as a [`Start::Reader`]. With `read_only` it means [`is_narrow`](Self::is_narrow) instead.
     pub never_commits: bool,
+    /// Whose rights it has, if its session is shared. A replay must run with the same groups as the first time.
+    pub user: Option<Arc<User>>,
 }
 
 impl Grant {
@@ -374,6 +382,19 @@ pub struct Execute {
     /// `Replay` to say which is next.
     #[serde(with = "Since::<3>")]
     pub replayed: Vec<Vec<Step>>,
+    /// Saves a transaction that expects to store blocks its first [`Request::Allocate`].
+    pub tickets: Option<Box<TicketsWanted>>,
+}
+
+/// The fields of a [`Request::Allocate`] that say which tickets it wants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TicketsWanted {
+    pub first: u32,
+    pub count: u32,
+    pub copies: u8,
+    pub near: Option<String>,
+    pub avoid: Vec<NodeName>,
+    pub stored_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -399,6 +420,8 @@ pub enum Executed {
     Open {
         grant: Signed<Grant>,
         results: Vec<StepResult>,
+        /// All those of [`Execute::tickets`], or none.
+        tickets: Vec<Signed<WriteTicket>>,
     },
     /// `results` is missing if an earlier copy of the request made the commit.
     Committed {
@@ -408,16 +431,10 @@ pub enum Executed {
         mark: Option<Box<Signed<CommitMark>>>,
     },
     /// Send again, in order and without `commit`, the requests from number `from`, and then this one.
-    Replay {
-        from: u32,
-    },
+    Replay { from: u32 },
     /// The steps succeeded but the transaction is still open: these blocks lack two receipts that count. Have
     /// them signed or stored again, and commit with the next request.
-    NeedCopies {
-        grant: Signed<Grant>,
-        results: Vec<StepResult>,
-        block_indexes: Vec<u32>,
-    },
+    NeedCopies { grant: Signed<Grant>, results: Vec<StepResult>, block_indexes: Vec<u32> },
     /// The namenodes' disks are too full just now, and the transaction is still open. Send the same request again.
     NoRoom,
     /// It waits for the coordinator's memory, or behind its user's other large commits, and is still open. Send the same

@@ -116,6 +116,8 @@ pub struct JobCalls {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CallKind {
+    /// Any call of a scheduler's. These go by the number of jobs, and all the other kinds are workers'.
+    Scheduler,
     /// Opens or closes a session, which takes a commit.
     Session,
     /// Reads outside a transaction.

@@ -157,12 +157,11 @@ pub enum Op {
     ExpectLastLink {
         path: FsPath,
     },
-    /// As `Locate`, but with no answer: the client has had that from a [side read](crate::coordinator::SideRead), or
+    /// As a `Locate` of each range, but with no answer: the client has had that from a [side read](crate::coordinator::SideRead), or
     /// its cache.
     HasRead {
         path: FsPath,
-        offset: u64,
-        length: u64,
+        ranges: Vec<Range<u64>>,
     },
     /// Says which task commits this transaction, for the messages of those that lose a conflict to it.
     Label(TaskLabel),
@@ -351,6 +350,11 @@ pub enum Op {
     ExpectAttributesSince {
         path: FsPath,
         since: Position,
+    },
+    /// As a `Write` of each piece at its offset, in order. The path is resolved only once.
+    WriteScattered {
+        path: FsPath,
+        writes: Vec<(u64, Piece)>,
     },
 }
 

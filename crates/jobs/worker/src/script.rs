@@ -21,6 +21,8 @@ pub struct ScriptInput {
     /// A reduce's lines, or the line of an `each-line` map. Files are not fed to scripts.
     pub stdin: Bytes,
     pub txn: Files,
+    /// The job's pinned snapshot, from which a map's input is read.
+    pub pinned: Files,
     /// What `$PACTFS_DATA` would show.
     pub data: Option<Arc<TrackedSnapshot>>,
 }

@@ -386,7 +386,14 @@ impl BlockManager {
     }
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {
-        self.registry.read().describe(|name| self.copier.is_busy(name))
+        let registry = self.registry.read();
+        registry.all().map(|datanode| datanode.describe(self.copier.is_busy(datanode.name))).collect()
+    }
+
+    /// Those of [`Self::datanodes`] that have these names, for a reader. It is not told which are fetching.
+    pub fn describe(&self, names: &[NodeName]) -> Vec<DatanodeInfo> {
+        let registry = self.registry.read();
+        names.iter().filter_map(|&name| Some(registry.get(name)?.describe(false))).collect()
     }
 
     pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {

@@ -9,7 +9,7 @@ use pactfs_namespace::Transaction;
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::coordinator::Executed;
 use pactfs_types::op::{Step, StepResult};
-use pactfs_types::{Error, FsPath, TxnId};
+use pactfs_types::{Error, FsPath, Identity, TxnId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -53,6 +53,8 @@ pub(crate) struct Committing {
     pub was_brief: bool,
     /// If it is a script's: the folder without which it may not commit.
     pub run_folder: Option<FsPath>,
+    /// If it is a task's: the key that submitted the job, which must still have the transaction's rights.
+    pub submitter: Option<Box<Identity>>,
 }
 
 impl TxnProgress {

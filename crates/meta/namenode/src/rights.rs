@@ -9,12 +9,15 @@
 //!
 //! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
 
+use std::sync::Arc;
+
 use pactfs_namespace::ReadView;
 use pactfs_types::accounts::check_account_name;
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Format, FsPath, Identity, Role, User, check_name};
 
 use crate::registry;
+use crate::sessions::Session;
 
 const GROUPS_MAX: usize = 1024;
 
@@ -39,10 +42,37 @@ pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Del
     }
 }
 
-/// Checks a request within a session that `peer` has opened for `user`.
+/// With whose rights a request runs, within a session that `peer` has opened.
 ///
-/// A worker keeps one session for all of a user's jobs, since opening one costs a commit. So the session alone gives
-/// it no rights over files, and each request that runs steps, asks for write tickets or is a side read shows a warrant again.
+/// Opening a session costs a commit, so a worker has one [shared](Session::is_shared) session for all of its jobs. That
+/// gives no rights over files. Each request that runs steps or asks for tickets shows a warrant, and acts for its submitter.
+pub(crate) fn user_within(
+    view: ReadView,
+    peer: &Identity,
+    session: &Session,
+    warrant: Option<&Warrant>,
+) -> Result<Arc<User>, Error> {
+    if !session.is_shared() {
+        return check_still_acts_for(view, peer, &session.user, warrant).map(|()| session.user.clone());
+    }
+    let warrant = warrant.filter(|warrant| warrant.run_folder().is_none()).ok_or_else(|| may_not(peer))?;
+    submitter_of(view, warrant).map(Arc::new)
+}
+
+/// Checks that the key which submitted a job still has all the rights of `user`, with which a task's transaction began.
+/// Call it in the sequencer too, so that no commit follows the one that takes them away.
+pub(crate) fn check_keeps_rights(view: ReadView, submitter: &Identity, user: &User) -> Result<(), Error> {
+    let now = own_rights(view, submitter)?;
+    if (&now.name, now.superuser) != (&user.name, user.superuser) {
+        return Err(Error::denied(format!("this transaction is not {}'s", now.name)));
+    }
+    match now.covers(user) {
+        true => Ok(()),
+        false => Err(Error::expired(format!("{} has left a group since this transaction began", user.name))),
+    }
+}
+
+/// Checks that `peer` may still act for `user`. A worker needs a warrant for that, since it outlasts its jobs.
 pub(crate) fn check_still_acts_for(
     view: ReadView,
     peer: &Identity,

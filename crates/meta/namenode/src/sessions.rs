@@ -6,14 +6,14 @@
 //!
 //! The snapshots of an open session are always intact, whichever coordinator granted them: see [`crate::pins`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
 use pactfs_namespace::{Draft, ReadView};
-use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Refusal};
+use pactfs_types::coordinator::{Grant, OpenTransaction, Outcome, Prognosis, Refusal};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Bearer, Signed};
 use pactfs_types::{Error, FsPath, Identity, Position, Role, SessionId, TxnId, User};
@@ -35,6 +35,9 @@ use crate::txn_table::{self, Marks, ServedTime, SessionRow};
 const LONG_REQUESTS_MAX: usize = 8;
 /// The most transactions without a snapshot that are noted for one session, beyond those that its renewals have listed.
 const UNLISTED_UPLOADS_MAX: usize = 256;
+
+/// Begins the name that stands for a shared session's user. No user's name has a colon.
+const SHARED_USER_PREFIX: &str = "worker:";
 
 pub(crate) struct Sessions {
     open: RwLock<BTreeMap<SessionId, Arc<Session>>>,
@@ -62,6 +65,7 @@ impl UserUsage {
 
 pub(crate) struct Session {
     pub id: SessionId,
+    /// That of a [shared](Self::is_shared) session is only a name, to which its renewals and its rows are charged.
     pub user: Arc<User>,
     opener: Bearer,
     first: Option<SessionId>,
@@ -73,6 +77,7 @@ pub(crate) struct Session {
     state: Mutex<SessionState>,
     /// Held during a renewal, since what one costs depends on the one before it.
     pub renewing: tokio::sync::Mutex<()>,
+    pub early_validation: EarlyValidation,
 }
 
 struct SessionState {
@@ -91,11 +96,16 @@ struct SessionState {
     /// Those that have asked for tickets, with when they first did, and those that an earlier reign left open. A plain write is
     /// in `txns` only once it commits.
     uploads: FxHashMap<u64, Option<Instant>>,
-    /// Those that a worker has shown this reign, for its transactions in `txns` or `uploads`.
-    warrants: FxHashMap<u64, Warrant>,
+    /// Those that a worker has shown this reign for its transactions in `txns` or `uploads`, each with its submitter.
+    warrants: FxHashMap<u64, (Warrant, Arc<User>)>,
 }
 
 impl SessionState {
+    /// The submitter for whom a worker runs a transaction, if this reign has been told.
+    fn submitter(&self, seq: u64) -> Option<&Arc<User>> {
+        self.txns.get(&seq).map(|open| &open.user).or_else(|| self.warrants.get(&seq).map(|(_, user)| user))
+    }
+
     fn without_snapshot(&self) -> impl Iterator<Item = (u64, Option<Instant>)> {
         self.uploads.iter().map(|(&seq, &since)| (seq, since)).filter(|(seq, _)| !self.txns.contains_key(seq))
     }
@@ -104,11 +114,22 @@ impl SessionState {
 pub(crate) struct OpenTxn {
     pub id: TxnId,
     pub session: Arc<Session>,
+    /// Whose rights it has.
+    pub user: Arc<User>,
+    usage: Arc<UserUsage>,
     begun: Instant,
     pub charge: Charge,
     pub snapshot: Mutex<Granted>,
     /// Held while a request is served, so that its repeat waits and then finds the answer.
     pub progress: Arc<tokio::sync::Mutex<TxnProgress>>,
+}
+
+/// The checks of a session's watched transactions. One runs at a time, and may outlast its renewal.
+#[derive(Default)]
+pub(crate) struct EarlyValidation {
+    pub running: Arc<tokio::sync::Mutex<()>>,
+    /// What the last one found, until a renewal's answer takes it.
+    pub found: Mutex<Vec<(u64, Prognosis)>>,
 }
 
 /// A snapshot, as the client is told of it and as we keep it.
@@ -140,6 +161,11 @@ pub(crate) struct Narrowed {
     pub abandoned: Vec<TxnId>,
     /// To the transaction table.
     pub rows_added: usize,
+}
+
+/// The [`Session::user`] of a worker's shared session.
+pub(crate) fn shared_user(worker: &Identity) -> User {
+    User { name: format!("{SHARED_USER_PREFIX}{}", worker.name), groups: Vec::new(), superuser: false }
 }
 
 pub(crate) fn too_many_open(user: &User) -> Refusal {
@@ -181,6 +207,7 @@ impl Sessions {
             usage,
             state,
             renewing,
+            early_validation: EarlyValidation::default(),
         });
         self.open.write().insert(id, session.clone());
         session
@@ -270,14 +297,17 @@ impl Sessions {
         now: Instant,
     ) -> Vec<OpenTransaction> {
         let mut seen = Vec::new();
-        for session in self.all().iter().filter(|session| user.superuser || session.user.name == user.name) {
+        let may_see = |owner: &User| user.superuser || owner.name == user.name;
+        for session in self.all().iter().filter(|session| session.is_shared() || may_see(&session.user)) {
             let state = session.state.lock();
             let begun =
                 state.txns.iter().map(|(&seq, open)| (seq, open.snapshot.lock().grant.claim.snapshot, open.begun));
             let others = state.without_snapshot().map(|(seq, since)| (seq, newest, since.unwrap_or(took_over)));
-            seen.extend(begun.chain(others).map(|(seq, snapshot, since)| OpenTransaction {
+            let owner = |seq| state.submitter(seq).unwrap_or(&session.user);
+            let visible = begun.chain(others).filter(|&(seq, ..)| may_see(owner(seq)));
+            seen.extend(visible.map(|(seq, snapshot, since)| OpenTransaction {
                 txn: TxnId { session: session.id, seq },
-                user: session.user.name.clone(),
+                user: owner(seq).name.clone(),
                 host: session.host.clone(),
                 snapshot,
                 age_ms: (now - since.min(now)).as_millis() as u64,
@@ -285,6 +315,14 @@ impl Sessions {
         }
         seen.sort_unstable_by_key(|open| open.txn);
         seen
+    }
+
+    pub fn transactions_of(&self, session: &Session, user: &User) -> usize {
+        self.usage_in(session, user).transactions.load(Ordering::Relaxed)
+    }
+
+    fn usage_in(&self, session: &Session, user: &User) -> Arc<UserUsage> {
+        if session.is_shared() { self.usage_of(user) } else { session.usage.clone() }
     }
 
     fn usage_of(&self, user: &User) -> Arc<UserUsage> {
@@ -300,6 +338,24 @@ impl Drop for Sessions {
 }
 
 impl Session {
+    /// Whether it is a worker's for all of its jobs. Each transaction then has the rights of its own job's submitter.
+    pub fn is_shared(&self) -> bool {
+        self.role == Role::Worker && self.user.name.starts_with(SHARED_USER_PREFIX)
+    }
+
+    /// Whose transaction this is. After a failover, a shared session knows that from its first renewal on.
+    pub fn owner_of(&self, seq: u64) -> Arc<User> {
+        self.state.lock().submitter(seq).unwrap_or(&self.user).clone()
+    }
+
+    /// The open transactions whose submitters are known, and pass this test.
+    pub fn transactions_for(&self, is_meant: impl Fn(&User) -> bool) -> Vec<TxnId> {
+        let state = self.state.lock();
+        let known = BTreeSet::from_iter(state.txns.keys().chain(state.warrants.keys()).copied());
+        let meant = known.into_iter().filter(|&seq| state.submitter(seq).is_some_and(|user| is_meant(user)));
+        meant.map(|seq| TxnId { session: self.id, seq }).collect()
+    }
+
     pub fn was_opened_by(&self, key: &Identity) -> bool {
         self.opener == Bearer::of(key)
     }
@@ -328,21 +384,18 @@ impl Session {
         state.txns.len() + state.marks.still_open.len()
     }
 
-    pub fn transactions_of_user(&self) -> usize {
-        self.usage.transactions.load(Ordering::Relaxed)
-    }
-
     /// Takes in a transaction on the snapshot that it has just been given, unless a repeat of the request came first.
-    pub fn begin(self: &Arc<Self>, snapshot: Granted, now: Instant) -> Option<Arc<OpenTxn>> {
+    pub fn begin(self: &Arc<Self>, all: &Sessions, snapshot: Granted, now: Instant) -> Option<Arc<OpenTxn>> {
         let (mut state, seq) = (self.state.lock(), snapshot.grant.claim.txn.seq);
         let allowed = !state.ended && state.marks.allow(seq);
-        allowed.then(|| state.txns.entry(seq).or_insert_with(|| OpenTxn::new(self, snapshot, now)).clone())
+        allowed.then(|| state.txns.entry(seq).or_insert_with(|| OpenTxn::new(all, self, snapshot, now)).clone())
     }
 
     /// The transaction that holds `grant`, taken in anew if an earlier reign gave that. Then `repin` checks the grant,
     /// and pins its snapshot.
     pub fn resume(
         self: &Arc<Self>,
+        all: &Sessions,
         grant: &Signed<Grant>,
         host: &Host,
         repin: impl FnOnce() -> Option<Pin>,
@@ -354,7 +407,7 @@ impl Session {
         let resumable = state.inheritance.is_some() && state.marks.allow(txn.seq);
         let snapshot = Granted { pin: resumable.then(repin).flatten()?, grant: grant.clone() };
         // This displaces any that a stale copy of the first request began here on another snapshot.
-        let open = OpenTxn::new(self, snapshot, host.now());
+        let open = OpenTxn::new(all, self, snapshot, host.now());
         state.txns.insert(txn.seq, open.clone());
         Some(open)
     }
@@ -402,20 +455,19 @@ impl Session {
     pub fn release(&self, seq: u64) {
         self.forget_upload(seq);
         self.state.lock().txns.remove(&seq);
-        self.state.lock().warrants.remove(&seq);
     }
 
-    pub fn note_warrant(&self, seq: u64, warrant: Option<&Warrant>) {
+    pub fn note_warrant(&self, seq: u64, warrant: Option<&Warrant>, submitter: &Arc<User>) {
         let Some(warrant) = warrant.filter(|_| self.role == Role::Worker) else { return };
         let mut state = self.state.lock();
         if state.txns.contains_key(&seq) || state.uploads.contains_key(&seq) {
-            state.warrants.entry(seq).or_insert_with(|| warrant.clone());
+            state.warrants.entry(seq).or_insert_with(|| (warrant.clone(), submitter.clone()));
         }
     }
 
     /// Whether the job or the run for which this transaction works is known to have ended.
     pub fn has_outlived_warrant(&self, view: ReadView, seq: u64) -> bool {
-        let warrant = self.state.lock().warrants.get(&seq).cloned();
+        let warrant = self.state.lock().warrants.get(&seq).map(|(warrant, _)| warrant.clone());
         warrant.map_or_else(|| self.has_outlived_run(view), |warrant| submitter_of(view, &warrant).is_err())
     }
 
@@ -427,7 +479,9 @@ impl Session {
     }
 
     pub fn forget_upload(&self, seq: u64) {
-        self.state.lock().uploads.remove(&seq);
+        let mut state = self.state.lock();
+        state.uploads.remove(&seq);
+        state.warrants.remove(&seq);
     }
 
     /// Ends the transactions that a renewal leaves out. Returns nothing if the session has ended.
@@ -510,13 +564,17 @@ impl Session {
 }
 
 impl OpenTxn {
-    fn new(session: &Arc<Session>, snapshot: Granted, begun: Instant) -> Arc<Self> {
-        session.usage.transactions.fetch_add(1, Ordering::Relaxed);
+    fn new(all: &Sessions, session: &Arc<Session>, snapshot: Granted, begun: Instant) -> Arc<Self> {
+        let user = snapshot.grant.claim.user.as_ref().unwrap_or(&session.user).clone();
+        let usage = all.usage_in(session, &user);
+        usage.transactions.fetch_add(1, Ordering::Relaxed);
         let (id, session) = (snapshot.grant.claim.txn, session.clone());
         Arc::new(Self {
             id,
-            charge: Charge::new(session.usage.memory.clone(), id, begun),
+            charge: Charge::new(usage.memory.clone(), id, begun),
             session,
+            user,
+            usage,
             begun,
             snapshot: Mutex::new(snapshot),
             progress: Arc::default(),
@@ -546,6 +604,6 @@ impl OpenTxn {
 
 impl Drop for OpenTxn {
     fn drop(&mut self) {
-        self.session.usage.transactions.fetch_sub(1, Ordering::Relaxed);
+        self.usage.transactions.fetch_sub(1, Ordering::Relaxed);
     }
 }

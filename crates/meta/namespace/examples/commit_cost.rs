@@ -140,7 +140,8 @@ fn main() -> std::io::Result<()> {
     });
     let patch = |n: u64| {
         let offsets = (0..32).map(|nth| (n / PATCHED_FILES * 32 + nth) * 40_503 % cells * CELL_BYTES + 1000);
-        let read = |offset| Op::HasRead { path: path(file(n)), offset, length: 4096 };
+        let read =
+            |offset| Op::HasRead { path: path(file(n)), ranges: std::iter::once(offset..offset + 4096).collect() };
         offsets.flat_map(|offset| [read(offset), write(file(n), offset, 4096)]).collect()
     };
     for first in (0..PATCHES).step_by(32) {

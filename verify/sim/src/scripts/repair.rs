@@ -69,3 +69,25 @@ fn a_machine_in_maintenance_is_repaired_around_only_after_its_deadline() {
         assert_eq!(listed(), 0);
     });
 }
+
+#[test]
+fn an_idle_datanode_gets_its_orders_without_waiting_for_its_heartbeat() {
+    let adjust = |knobs: &mut Knobs| {
+        let manager = &mut knobs.namenode.block_manager;
+        (manager.tick, manager.heartbeat, manager.silence_max) = (SECOND / 10, 4 * SECOND, 20 * SECOND);
+        (knobs.calm.latency_micros, knobs.disk_micros) = (100, 400);
+    };
+    play_adjusted(2, adjust, |world| async move {
+        let operator = world.client(Role::Admin);
+        wait_safe(&world, &operator, &Default::default()).await;
+        for _ in 0..5 {
+            world.host.sleep(21 * SECOND).await;
+            let probes = || world.wiretap.lock().probes_ordered;
+            let before = probes();
+            let survey = pactfs_types::block_manager::Request::Survey { only: None, so_far: None };
+            operator.request(&pactfs_types::coordinator::Request::BlockManager(survey)).await.unwrap();
+            world.host.sleep(SECOND / 4).await;
+            assert!(probes() >= before + world.knobs.datanodes.len());
+        }
+    });
+}

@@ -27,6 +27,13 @@ async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<Sc
     let Some(plan) = world.knobs.jobs.iter().find(|plan| plan.name == input.job) else {
         return readers::execute(&world, &host, input).await;
     };
+    // As a map reads its split. Members locate that, whatever state they are in.
+    if dice.percent(30)
+        && let Ok(read) = input.pinned.read_range(&plan.path("in"), 0, 1 << 20).await
+        && read != String::from_iter((0..plan.maps).map(|map| format!("{map}\n")))
+    {
+        world.fail(format!("a task of {} has read {read:?} as its input", plan.name));
+    }
     let habits = if input.stage == Stage::Reduce { &plan.reduce_habits } else { &plan.map_habits };
     let alive = Arc::new(());
     let (number, fails, changes, stdout) = {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_host::Host;
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
+use pactfs_types::delegation::Delegation;
+use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result, TxnId};
 
 use super::transact::transact;
@@ -155,9 +156,24 @@ impl Autocommit {
         let count = steps.len();
         let request = Request::Query { as_user: self.login.delegation.clone(), at: self.at.clone(), steps };
         match self.login.cluster.ask(&request).await.map_err(|error| self.login.met(error))? {
-            Response::Results(results) if results.len() == count => Ok(results),
+            Response::Results(mut results) if results.len() == count => {
+                if let [Ok(answers)] = &mut results[..]
+                    && let [Answer::Located(located)] = &mut answers[..]
+                {
+                    self.login.cluster.datanodes.introduce(std::mem::take(&mut located.holders));
+                }
+                Ok(results)
+            }
             _ => Err(unexpected()),
         }
+    }
+
+    /// Has a member locate `range`, if this is a job's pinned input. A member does not know which datanodes are down, so
+    /// ask the coordinator if the bytes cannot be fetched.
+    pub async fn locate_at_member(&self, range: &FileRange) -> Option<Located> {
+        let Some(Delegation::Job(warrant)) = &self.login.delegation else { return None };
+        self.at.as_ref().filter(|&at| *at == warrant.pin)?;
+        self.login.plane.side_reader.locate(None, Some(warrant.clone()), range).await
     }
 
     async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {

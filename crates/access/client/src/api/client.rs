@@ -76,9 +76,9 @@ impl Client {
         Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Registered(name.to_owned()))))
     }
 
-    /// The same for a worker, with the rights of a running job's submitter.
+    /// The same for a worker, with the rights of a running job's submitter. The clients of all its jobs share one session.
     pub fn acting_on(&self, warrant: Warrant) -> Self {
-        Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Job(warrant))))
+        Self::of(self.login.acting_on(warrant))
     }
 
     /// A client for another job of the same submitter, which shares this one's session too.

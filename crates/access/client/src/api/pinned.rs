@@ -5,9 +5,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use pactfs_types::op::{Answer, StepResult};
 use pactfs_types::{FsPath, Result};
 
-use super::backend::Backend;
+use super::backend::{Autocommit, Backend};
 use super::read::read_whole;
 use crate::data::locations::Locations;
 use crate::data::range::{FileRange, locate_step};
@@ -29,10 +30,10 @@ impl PinnedFile {
     /// The bytes of `range` in parts, cut short at the end of the file.
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
         let asked = FileRange { path: self.path.clone(), offset: range.start, length: range.end - range.start };
-        let ask = |region| self.backend.run(vec![locate_step(region)]);
         if let Backend::Autocommit(autocommit) = &self.backend
             && autocommit.at.is_some()
-            && let Some(located) = self.locations.locate(&asked, self.backend.host().now(), ask).await?
+            && let Some(located) =
+                self.locations.locate(&asked, self.backend.host().now(), |region| locate(autocommit, region)).await?
         {
             if let Some(portion) = read_as_located(&autocommit.login.plane, &asked, located).await? {
                 return Ok(portion.parts);
@@ -40,5 +41,12 @@ impl PinnedFile {
             self.locations.forget().await;
         }
         read_whole(&self.backend, &[asked]).await?.pop().ok_or_else(unexpected)?
+    }
+}
+
+async fn locate(autocommit: &Autocommit, region: FileRange) -> Result<Vec<StepResult>> {
+    match autocommit.locate_at_member(&region).await {
+        Some(located) => Ok(vec![Ok(vec![Answer::Located(located)])]),
+        None => autocommit.query(vec![locate_step(region)]).await,
     }
 }

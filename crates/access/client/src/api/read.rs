@@ -12,8 +12,8 @@ use pactfs_types::{Error, Result};
 
 use super::backend::{Autocommit, Backend};
 use crate::data::fetch::{BlockMiss, Kept};
-use crate::data::range::{FileRange, ROUND_BYTES_MAX, ROUND_RANGES_MAX, cut_to, locate_step};
-use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach};
+use crate::data::range::{FileRange, Portion, ROUND_BYTES_MAX, ROUND_RANGES_MAX, cut_to, locate_step};
+use crate::data::read_plan::{RangeFailure, ReadPlan, out_of_reach, read_as_located};
 use crate::link::retry::Retries;
 
 /// The most that one call returns.
@@ -86,6 +86,14 @@ pub async fn read_unpinned(
 ) -> Result<Option<Vec<Result<Vec<Bytes>>>>> {
     if ranges.len() > ROUND_RANGES_MAX {
         return Ok(None);
+    }
+    if let [range] = ranges
+        && range.length <= bytes_max
+        && let Some(located) = autocommit.locate_at_member(range).await
+        && let Some(Portion { parts, finished: true, .. }) =
+            read_as_located(&autocommit.login.plane, range, located).await?
+    {
+        return Ok(Some(vec![Ok(parts)]));
     }
     let cluster = &autocommit.login.cluster;
     let (mut retries, mut tries, mut kept, mut stranded) = (Retries::new(cluster), 0, Kept::default(), None);

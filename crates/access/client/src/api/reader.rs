@@ -121,7 +121,8 @@ impl Reader {
     }
 
     async fn start(&mut self) -> Result<()> {
-        if let Backend::Autocommit(autocommit) = &self.backend {
+        let is_long_and_pinned = self.pinned.is_some() && self.rest.length > UNPINNED_BYTES_MAX;
+        if let (Backend::Autocommit(autocommit), false) = (&self.backend, is_long_and_pinned) {
             if let Some(mut read) =
                 read_unpinned(autocommit, std::slice::from_ref(&self.rest), UNPINNED_BYTES_MAX).await?
             {

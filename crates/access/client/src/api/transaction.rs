@@ -76,7 +76,7 @@ impl Transaction {
     /// Makes it fail with a conflict within a second or two of a change to what it read, rather than at its commit.
     /// That is for long work, whose owner waits on [`Self::ended`] to stop it.
     pub fn watch(&self, watch: Watch) {
-        self.owned.session.watcher.add(&self.owned.driver, watch);
+        self.owned.driver.watch(watch);
     }
 
     /// If it ends without committing, `call` is made before any operation fails for that reason. So the owner can stop

@@ -240,7 +240,11 @@ mod tests {
         let hits = |offset| [9, 10, 14, 15].map(|it| matches!(cache.read(&range(offset), at(it)), CacheLookup::Hit(_)));
         let revalidate = |snapshot, after, inode| {
             let (after, overwritten) = (Position(after), vec![100..200, 300..400]);
-            cache.revalidate(&range(0).path, Position(snapshot), &Revalidation { inode, size: 0, after, overwritten });
+            cache.revalidate(
+                &range(0).path,
+                Position(snapshot),
+                &Revalidation { inode, size: 0, after, overwritten, is_writable: false },
+            );
         };
         assert_eq!(miss_until_filled(&cache, 0, at(10)), Some(4));
         assert_eq!(hits(0), [false, true, false, false]);

@@ -23,7 +23,9 @@ use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
-use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response};
+use pactfs_types::datanode::{
+    BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX,
+};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use super::codec::Codec;
@@ -167,7 +169,8 @@ async fn fetch_all(
 ) -> Result<Vec<Result<Vec<Bytes>, BlockMiss>>> {
     let cluster = &*plane.cluster;
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
-    cluster.datanodes.learn(&names, cluster.deadline()).await?;
+    let is_small = wants.iter().map(|want| want.range.len()).sum::<usize>() <= SMALL_BLOCK_BYTES_MAX as usize;
+    cluster.datanodes.learn_for_read(&names, is_small, cluster.deadline()).await?;
     let now = cluster.host.now();
     let cut = |WantedRange { block, range }| {
         plane.crowds.pieces_of(block, range).map(move |range| WantedRange { block, range })

@@ -91,5 +91,13 @@ fn cut(located: &Located, range: Range<u64>) -> Option<Located> {
     }
     // Only ranges that the reader has not edited are served from here.
     let version = ReadVersion::unedited(located.version.inode);
-    Some(Located { end: located.end.min(range.end), end_of_file, extents, blocks, version })
+    Some(Located {
+        end: located.end.min(range.end),
+        end_of_file,
+        extents,
+        blocks,
+        version,
+        is_writable: false,
+        holders: Vec::new(),
+    })
 }

@@ -47,7 +47,7 @@ pub struct OwnBlocks {
     /// Whether the datanodes take a block before its end is known.
     pub may_stream: bool,
     session_uploads: watch::Sender<()>,
-    tickets: Arc<Tickets>,
+    pub tickets: Arc<Tickets>,
     state: Mutex<State>,
     progress: Notify,
 }

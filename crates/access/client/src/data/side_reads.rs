@@ -3,7 +3,8 @@
 //!
 //! Tasks that read at random would otherwise make most of the coordinator's calls. Any member can answer from the same
 //! snapshot, as long as the transaction has not itself changed what it reads. The coordinator must still validate the
-//! read at the commit, so it is told of it with the transaction's next request.
+//! read at the commit, so it is told of it with the transaction's next request. A job's pinned input is located
+//! in the same way, and needs no validation.
 //!
 //! We ask the member that has lately answered fastest. If anything goes wrong, the read is made in the ordinary way.
 
@@ -28,6 +29,8 @@ const LATENCY_LIFE: Duration = Duration::from_secs(1);
 const FAILURE_LIFE: Duration = Duration::from_secs(5);
 /// The coordinator has better things to do, and is asked only if it is this many times quicker than the others.
 const COORDINATOR_HANDICAP: u32 = 3;
+/// Nor is it tried while another answers within this time. Hundreds of workers would each try it every second.
+const MEMBER_TIME_ENOUGH: Duration = Duration::from_millis(20);
 /// A member whose store lags declines quickly, and must not be preferred for that.
 const DECLINING_HANDICAP: u32 = 8;
 
@@ -52,13 +55,30 @@ impl SideReader {
         Self { host, link, timeout, ticket: Mutex::default(), latencies: Mutex::default() }
     }
 
-    pub fn keep_ticket(&self, asked_at: Instant, from_coordinator: &Located) {
-        if let Some(ticket) = from_coordinator.blocks.first().and_then(|block| block.tickets.first().cloned()) {
-            *self.ticket.lock() = Some((asked_at, ticket));
+    /// Keeps a ticket from the coordinator, unless we have a newer one.
+    pub fn keep_ticket(&self, asked_at: Instant, ticket: Signed<ReadTicket>) {
+        let mut kept = self.ticket.lock();
+        if kept
+            .as_ref()
+            .is_none_or(|(at, old)| *at <= asked_at || old.claim.validity.reign < ticket.claim.validity.reign)
+        {
+            *kept = Some((asked_at, ticket));
         }
     }
 
-    pub async fn locate(&self, grant: Signed<Grant>, warrant: Option<Warrant>, range: &FileRange) -> Option<Located> {
+    pub fn keep_ticket_of(&self, asked_at: Instant, from_coordinator: &Located) {
+        if let Some(ticket) = from_coordinator.blocks.first().and_then(|block| block.tickets.first()) {
+            self.keep_ticket(asked_at, ticket.clone());
+        }
+    }
+
+    /// Locates a range at the snapshot of `grant`, or else at that of the job which `warrant` names.
+    pub async fn locate(
+        &self,
+        grant: Option<Signed<Grant>>,
+        warrant: Option<Warrant>,
+        range: &FileRange,
+    ) -> Option<Located> {
         let now = self.host.now();
         let (asked_at, ticket) = self.ticket.lock().clone()?;
         if now - asked_at >= TICKET_AGE_MAX || ticket.claim.validity.reign < self.link.reign() {
@@ -90,8 +110,11 @@ impl SideReader {
         let costs = self.link.namenodes().into_iter().filter_map(|name| {
             let latency = latencies.get(&name).filter(|latency| now < latency.stale_at);
             let round_trip = latency.map_or(Some(Duration::ZERO), |latency| latency.round_trip)?;
-            let handicap = if coordinator == Some(name) { COORDINATOR_HANDICAP } else { 1 };
-            Some(((round_trip * handicap, handicap), name))
+            let is_coordinator = coordinator == Some(name);
+            Some((
+                if is_coordinator { MEMBER_TIME_ENOUGH.max(round_trip * COORDINATOR_HANDICAP) } else { round_trip },
+                name,
+            ))
         });
         costs.min_by_key(|(cost, _)| *cost).map(|(_, name)| name)
     }

@@ -1,5 +1,5 @@
 //! Prefetching of write tickets, the signed capabilities that let a transaction store a block. They are fetched in
-//! growing batches, so a stream seldom waits for one.
+//! growing batches, so a stream seldom waits for one. The first batch can come with the answer to the transaction's steps.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::coordinator::{Request, Response, TicketsWanted};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
 use pactfs_types::{NodeName, Result, TxnId};
@@ -115,18 +115,34 @@ impl Tickets {
         deadline: Instant,
     ) -> Result<Vec<Signed<WriteTicket>>> {
         let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
-        let (near, avoid) = (cluster.options.near.clone(), cluster.datanodes.suspects());
-        let (stored_bytes, warrant) = (self.stored_bytes.load(Ordering::Relaxed), self.warrant.clone());
+        let TicketsWanted { near, avoid, stored_bytes, .. } = self.wanted(first, count, copies);
+        let warrant = self.warrant.clone();
         let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid, stored_bytes, warrant };
         let tickets = match cluster.ask_until(&request, deadline).await? {
             Response::Tickets(tickets) if tickets.len() == count as usize => tickets,
             _ => return Err(unexpected()),
         };
+        self.keep(asked_at, copies, &tickets);
+        Ok(tickets)
+    }
+
+    fn wanted(&self, first: u32, count: u32, copies: u8) -> TicketsWanted {
+        let (near, avoid) = (self.cluster.options.near.clone(), self.cluster.datanodes.suspects());
+        TicketsWanted { first, count, copies, near, avoid, stored_bytes: self.stored_bytes.load(Ordering::Relaxed) }
+    }
+
+    /// The first batch, unless that is in hand, is being asked for, or has been needed already.
+    pub fn wanted_in_advance(&self, copies: u8) -> Option<TicketsWanted> {
+        let is_untouched = self.next_batch.try_lock().is_ok_and(|batch| *batch == BATCH_MIN);
+        let has_stored = self.stored_bytes.load(Ordering::Relaxed) > 0;
+        (is_untouched && !has_stored && self.look_up(0, copies).is_none()).then(|| self.wanted(0, BATCH_MIN, copies))
+    }
+
+    pub fn keep(&self, asked_at: Instant, copies: u8, tickets: &[Signed<WriteTicket>]) {
         let mut in_hand = self.in_hand.lock();
         in_hand.retain(|_, earlier| asked_at - earlier.asked_at < TICKET_AGE_MAX);
-        for ticket in &tickets {
+        for ticket in tickets {
             in_hand.insert((ticket.claim.block.index, copies), HeldTicket { asked_at, ticket: ticket.clone() });
         }
-        Ok(tickets)
     }
 }

@@ -1,6 +1,7 @@
 //! Service discovery: a cached copy of the coordinator's list of datanodes, with their addresses, hosts and racks.
 //!
 //! It is refreshed in the background when it is old, and at once when a caller meets trouble or a name that it lacks.
+//! A client that only makes small reads never fetches it, since the answers that locate those name their few datanodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::CoordinatorLink;
-use pactfs_types::datanode::Sickness;
+use pactfs_types::datanode::{DatanodeInfo, Sickness};
 use pactfs_types::{NodeName, Result, coordinator};
 use parking_lot::Mutex;
 
@@ -44,6 +45,8 @@ struct Directory {
     several_racks: bool,
     several_hosts: bool,
     asked_at: Instant,
+    /// Otherwise it has only the datanodes that answers have named, and says nothing of the cluster as a whole.
+    is_whole: bool,
 }
 
 impl Datanodes {
@@ -89,9 +92,30 @@ impl Datanodes {
         machines.next().flatten().is_some_and(|first| machines.all(|machine| machine == Some(first)))
     }
 
+    /// Adds the datanodes that an answer has named, unless the whole list has been fetched.
+    pub fn introduce(&self, holders: Vec<DatanodeInfo>) {
+        let mut directory = self.directory.lock();
+        if !directory.is_whole {
+            for info in holders {
+                let (name, peer) = self.peer_for(&directory, info);
+                directory.peers.insert(name, peer);
+            }
+        }
+    }
+
+    /// As [`Self::learn`], for a read. A large one may use a [passer](Self::passer), and so needs the whole list.
+    pub async fn learn_for_read(self: &Arc<Self>, names: &[NodeName], is_small: bool, deadline: Instant) -> Result<()> {
+        let were_introduced = is_small && {
+            let directory = self.directory.lock();
+            !directory.is_whole && names.iter().all(|name| directory.peers.contains_key(name))
+        };
+        if were_introduced { Ok(()) } else { self.learn(names, deadline).await }
+    }
+
     /// Finds out where `names` are. Any that the coordinator does not know either stay unknown.
     pub async fn learn(self: &Arc<Self>, names: &[NodeName], deadline: Instant) -> Result<()> {
-        let knows_all = |directory: &Directory| names.iter().all(|name| directory.peers.contains_key(name));
+        let knows_all =
+            |directory: &Directory| directory.is_whole && names.iter().all(|name| directory.peers.contains_key(name));
         let now = self.host.now();
         {
             let mut directory = self.directory.lock();
@@ -132,21 +156,17 @@ impl Datanodes {
         let passer = in_service().find(|it| Some(&it.host) == self.options.near.as_ref()).map(|it| it.name);
         let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
-        let peers = listed.into_iter().map(|info| match directory.peers.get(&info.name) {
-            Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
-            _ => (
-                info.name,
-                Arc::new(DatanodePeer::new(
-                    &self.host,
-                    &self.network,
-                    &self.options,
-                    self.link.budget(),
-                    &self.paces,
-                    info,
-                )),
-            ),
-        });
-        *directory = Directory { peers: peers.collect(), down, passer, several_racks, several_hosts, asked_at };
+        let peers = listed.into_iter().map(|info| self.peer_for(&directory, info)).collect();
+        *directory = Directory { peers, down, passer, several_racks, several_hosts, asked_at, is_whole: true };
         Ok(())
+    }
+
+    /// The peer that `directory` has, with its connections, unless the datanode has moved.
+    fn peer_for(&self, directory: &Directory, info: DatanodeInfo) -> (NodeName, Arc<DatanodePeer>) {
+        let Self { host, network, options, link, paces, .. } = self;
+        match directory.peers.get(&info.name) {
+            Some(peer) if peer.is_at(&info) => (info.name, peer.clone()),
+            _ => (info.name, Arc::new(DatanodePeer::new(host, network, options, link.budget(), paces, info))),
+        }
     }
 }

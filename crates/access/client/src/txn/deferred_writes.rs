@@ -3,13 +3,13 @@
 //! A write at an offset reads nothing of its file. So once one has succeeded the next must too, unless the transaction
 //! itself has changed a name or a permission in between. For example, a task patches 100 ranges of one file. The first
 //! write waits for the coordinator's answer, and the others are only queued. If the task then renames something, its
-//! next write waits again.
+//! next write waits again. A task that reads the file first need not wait even once, since that answer says whether it may write.
 //!
 //! The coordinator still runs every step. If a deferred one fails after all, the transaction does not commit.
 //! [`new_folders`](super::new_folders) finds a second kind of step that can be deferred.
 
 use pactfs_types::FsPath;
-use pactfs_types::op::{FILE_BYTES_MAX, IfExists, Op, Step, WriteAt};
+use pactfs_types::op::{Answer, FILE_BYTES_MAX, IfExists, Op, Step, WriteAt};
 
 use super::new_folders::{MkdirTrial, NewFolders};
 
@@ -35,7 +35,11 @@ pub enum Prediction {
 
 /// A step whose success will let later ones be deferred.
 pub enum Trial {
-    Write { file: FsPath, changes: u64 },
+    /// A write to the file, or a read whose answer may say that one would succeed.
+    Write {
+        file: FsPath,
+        changes: u64,
+    },
     Mkdir(MkdirTrial),
 }
 
@@ -53,13 +57,20 @@ impl DeferredWrites {
         if self.new_folders.follow(steps) {
             return Prediction::Certain;
         }
-        let write = patched.map(|file| Trial::Write { file: file.clone(), changes: self.changes });
+        let write = patched
+            .or_else(|| file_read_by(steps))
+            .map(|file| Trial::Write { file: file.clone(), changes: self.changes });
         write.or_else(|| self.new_folders.trial(steps).map(Trial::Mkdir)).map_or(Prediction::Other, Prediction::Trial)
     }
 
-    pub fn confirm(&mut self, trial: Trial) {
+    pub fn confirm(&mut self, trial: Trial, answers: &[Answer]) {
+        let is_writable = match answers {
+            [Answer::Located(located)] => located.is_writable,
+            [Answer::Revalidation(revalidation)] => revalidation.is_writable,
+            _ => true,
+        };
         match trial {
-            Trial::Write { file, changes } if changes == self.changes && !self.files.contains(&file) => {
+            Trial::Write { file, changes } if is_writable && changes == self.changes && !self.files.contains(&file) => {
                 self.files.insert(0, file);
                 self.files.truncate(FILES_MAX);
             }
@@ -69,8 +80,14 @@ impl DeferredWrites {
     }
 }
 
+fn file_read_by(steps: &[Step]) -> Option<&FsPath> {
+    let [step] = steps else { return None };
+    let [Op::Locate { path, .. } | Op::Revalidate { path, .. }] = &step[..] else { return None };
+    Some(path)
+}
+
 /// The file, if `step` does nothing but write some bytes to it at a possible offset, making it if need be.
-fn file_patched_by(step: &Step) -> Option<&FsPath> {
+pub(super) fn file_patched_by(step: &Step) -> Option<&FsPath> {
     let (Op::Write { path, at: WriteAt::Offset(offset), pieces }, before) = step.split_last()? else { return None };
     let bytes: u64 = pieces.iter().map(|piece| u64::from(piece.bytes)).sum();
     let fits = bytes > 0 && offset.checked_add(bytes).is_some_and(|end| end <= FILE_BYTES_MAX);
@@ -101,10 +118,10 @@ mod tests {
         let mut deferred = DeferredWrites::default();
         let overtaken = trial(&mut deferred);
         deferred.predict(&remove);
-        deferred.confirm(overtaken);
+        deferred.confirm(overtaken, &[Answer::Done]);
 
         let fresh = trial(&mut deferred);
-        deferred.confirm(fresh);
+        deferred.confirm(fresh, &[Answer::Done]);
         assert!(matches!(deferred.predict(&write(5)), Prediction::Certain));
         assert!(matches!(deferred.predict(&write(FILE_BYTES_MAX)), Prediction::Other));
         trial(&mut deferred);

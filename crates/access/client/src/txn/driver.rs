@@ -4,6 +4,7 @@
 //! So a caller that is cancelled cannot leave the request log half written, and concurrent callers share requests. The
 //! task exists only while there is something to send, so an idle transaction costs no task, timer or connection.
 
+mod coalescing;
 mod sending;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start};
+use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start, Watch};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
@@ -75,6 +76,9 @@ struct State {
     first_sent_in: Option<Reign>,
     /// Whether it will never commit. It then needs no read set, and nobody waits to hear of its end.
     is_reader: bool,
+    /// Set if the session's renewals are to ask whether it can still commit.
+    watch: Option<Watch>,
+    was_checked: bool,
     grant: Option<Signed<Grant>>,
     queue: VecDeque<QueuedSteps>,
     deferred: DeferredWrites,
@@ -121,6 +125,8 @@ impl Driver {
             phase: TxnPhase::Open,
             first_sent_in: None,
             is_reader: false,
+            watch: None,
+            was_checked: false,
             grant: None,
             queue: VecDeque::new(),
             deferred: DeferredWrites::default(),
@@ -154,6 +160,27 @@ impl Driver {
 
     pub fn is_reader(&self) -> bool {
         self.state.lock().is_reader
+    }
+
+    pub fn watch(&self, watch: Watch) {
+        self.state.lock().watch = Some(watch);
+    }
+
+    /// Whether it is watched, and may have read something.
+    pub fn needs_check(&self) -> bool {
+        let state = self.state.lock();
+        state.watch.is_some() && state.grant.is_some() && matches!(state.phase, TxnPhase::Open)
+    }
+
+    /// What a renewal is to ask about it, if anything. The coordinator must hear of side reads to check them, so this
+    /// sends those. But not the first time: most transactions end within a second, and their commit brings them.
+    pub fn prepare_for_check(self: &Arc<Self>) -> Option<Watch> {
+        self.needs_check().then_some(())?;
+        let was_checked = std::mem::replace(&mut self.state.lock().was_checked, true);
+        if was_checked {
+            self.send_queued(false);
+        }
+        self.state.lock().watch
     }
 
     pub fn grant(&self) -> Option<Signed<Grant>> {
@@ -226,8 +253,11 @@ impl Driver {
 
     pub async fn results(&self, Queued(answered, prediction): Queued) -> Result<Vec<StepResult>> {
         let results = answered.await.map_err(|oneshot::Canceled| self.refusal())??;
-        if let (Prediction::Trial(trial), [Ok(_)]) = (prediction, &results[..]) {
-            self.state.lock().deferred.confirm(trial);
+        if let (Prediction::Trial(trial), [Ok(answers)]) = (prediction, &results[..]) {
+            let mut state = self.state.lock();
+            if state.grant.as_ref().is_some_and(|grant| !grant.claim.read_only) {
+                state.deferred.confirm(trial, answers);
+            }
         }
         Ok(results)
     }
@@ -239,7 +269,7 @@ impl Driver {
         let results = self.run(ranges.into_iter().map(locate_step).collect()).await?;
         let expects_side_reads = match results.first().map(Result::as_deref) {
             Some(Ok([Answer::Located(located)])) => {
-                self.plane.side_reader.keep_ticket(asked_at, located);
+                self.plane.side_reader.keep_ticket_of(asked_at, located);
                 located.is_solid(length) && located.blocks.iter().all(|block| block.id.txn != self.id)
             }
             _ => false,
@@ -274,9 +304,8 @@ impl Driver {
         let (mut state, FileRange { path, offset, length }) = (self.state.lock(), range.clone());
         let is_allowed = state.allows_side_read(range);
         if is_allowed && !state.is_reader {
-            state
-                .queue
-                .push_back(QueuedSteps { steps: vec![vec![Op::HasRead { path, offset, length }]], answer: None });
+            let has_read = Op::HasRead { path, ranges: std::iter::once(offset..offset + length).collect() };
+            state.queue.push_back(QueuedSteps { steps: vec![vec![has_read]], answer: None });
         }
         is_allowed
     }

@@ -1,7 +1,7 @@
 //! One user's connection to a cluster. It opens a session when one is first needed, and another when that one has
 //! expired.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use pactfs_types::coordinator::{Request, Response};
@@ -38,11 +38,27 @@ struct SessionSlot {
     claims: OnceLock<Arc<LockClaims>>,
     /// That of the batch script's run which this process is part of.
     fence: OnceLock<Warrant>,
+    /// A worker's shared session, for as long as any of its jobs has a login.
+    for_jobs: Mutex<Weak<SessionSlot>>,
 }
 
 impl Login {
     pub fn new(plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {
         Arc::new(Self { cluster: plane.cluster.clone(), plane, delegation, slot: Arc::default() })
+    }
+
+    /// A worker's login for a job or for a script's run. All jobs share one session, and each run has its own.
+    pub fn acting_on(&self, warrant: Warrant) -> Arc<Self> {
+        let slot = if warrant.run_folder().is_some() {
+            Arc::default()
+        } else {
+            let mut shared = self.slot.for_jobs.lock();
+            let slot = shared.upgrade().unwrap_or_default();
+            *shared = Arc::downgrade(&slot);
+            slot
+        };
+        let (cluster, plane) = (self.cluster.clone(), self.plane.clone());
+        Arc::new(Self { cluster, plane, delegation: Some(Delegation::Job(warrant)), slot })
     }
 
     /// A login for another of the same user's jobs, which shares this one's session.
@@ -121,20 +137,22 @@ impl Login {
         if let Some(session) = usable() {
             return Ok(session);
         }
+        let asked_at = self.cluster.host.now();
         let request = Request::OpenSession {
             as_user: self.delegation.clone(),
             host: self.cluster.options.near.clone(),
             first: self.first(),
         };
-        let Response::Session { id, layout, lease_ms, may_stream } =
+        let Response::Session { id, layout, lease_ms, ticket, may_stream } =
             self.cluster.ask_until(&request, deadline).await.map_err(|error| self.met(error))?
         else {
             return Err(unexpected());
         };
         self.set_first(id);
+        self.plane.side_reader.keep_ticket(asked_at, ticket);
         let renew_every =
             self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
-        let session = ClientSession::start(self.cluster.clone(), id, layout.check()?, may_stream, renew_every);
+        let session = ClientSession::start(self.plane.clone(), id, layout.check()?, may_stream, renew_every);
         *self.slot.current.lock() = Some(session.clone());
         Ok(session)
     }

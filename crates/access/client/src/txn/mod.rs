@@ -5,7 +5,6 @@
 //! | `owned` | beginning a transaction, and aborting it when its last handle is dropped |
 //! | `login`, `session` | one user's current session, and its lease |
 //! | `lock_claims`, `run_fence` | ending a client's work with its locks, or with its batch script's run |
-//! | `watcher` | finding conflicts before the commit |
 //! | `read`, `short_read` | reading file bytes at the transaction's snapshot |
 //! | `driver` | the transaction's state, its queue of steps, and its commit |
 //! | `request_log` | replaying the transaction to a new coordinator |
@@ -25,4 +24,3 @@ pub mod request_log;
 pub mod run_fence;
 pub mod session;
 pub mod short_read;
-pub mod watcher;

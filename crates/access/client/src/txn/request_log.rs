@@ -13,10 +13,10 @@
 //! A coordinator that is short of memory may also drop a transaction, and ask for it again in the same way.
 
 use pactfs_net::{LinkError, backoff};
-use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start};
+use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Start, TicketsWanted};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Step, StepResult};
-use pactfs_types::ticket::{Receipt, Signed};
+use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::{Error, Format, Formats, TxnId};
 
 use crate::link::cluster::ClusterLink;
@@ -54,7 +54,8 @@ impl LoggedRequest {
 }
 
 pub enum ExecuteReply {
-    Open(Vec<StepResult>),
+    /// With the tickets that were wanted, or none.
+    Open(Vec<StepResult>, Vec<Signed<WriteTicket>>),
     /// The commit must wait for new receipts for the blocks with these indexes.
     NeedCopies(Vec<u32>),
     /// The results are missing if an earlier copy of the request made the commit.
@@ -119,6 +120,7 @@ impl RequestLog {
         warrant: Option<&Warrant>,
         entry: LoggedRequest,
         commit: bool,
+        tickets: Option<TicketsWanted>,
     ) -> Result<ExecuteReply, ExecuteFailure> {
         let newest = self.count;
         let (mut number, mut previous, mut furthest, mut deadline) = (newest, newest, 0, cluster.deadline());
@@ -141,6 +143,7 @@ impl RequestLog {
                 warrant: warrant.cloned().map(Box::new),
                 waits_for_room: cluster.options.waits_for_room && cluster.host.now() < room_deadline,
                 replayed: self.following(number, cluster.options.replay_bytes_max),
+                tickets: tickets.clone().filter(|_| number == newest).map(Box::new),
             });
             let answer = cluster.coordinator.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
@@ -189,8 +192,8 @@ impl RequestLog {
                     number += 1;
                     continue;
                 }
-                Executed::Open { grant, results } if results.len() == entry.steps.len() => {
-                    (grant, ExecuteReply::Open(results))
+                Executed::Open { grant, results, tickets } if results.len() == entry.steps.len() => {
+                    (grant, ExecuteReply::Open(results, tickets))
                 }
                 Executed::NeedCopies { grant, block_indexes, .. } => (grant, ExecuteReply::NeedCopies(block_indexes)),
                 Executed::Open { .. } | Executed::Replay { .. } | Executed::NoRoom => {

@@ -6,6 +6,10 @@
 //!
 //! So a transaction must enter the list under the same lock that gives it its number, and may leave it only when it
 //! will send no more commits.
+//!
+//! A renewal also names the *watched* transactions, and its answer says which of them could no longer commit. So a long
+//! transaction that has lost a conflict ends at once, and not at its commit. While any of them has read something, the
+//! session is renewed every second.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -13,14 +17,13 @@ use std::time::Duration;
 
 use pactfs_host::{Instant, Task};
 use pactfs_types::config::Layout;
-use pactfs_types::coordinator::{LEASE_MS, Renewal, Request, Response, Start};
+use pactfs_types::coordinator::{LEASE_MS, Prognosis, Renewal, Request, Response, Start};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::{Error, ErrorKind, Reign, SessionId, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::driver::Driver;
-use super::watcher::ConflictWatcher;
 use crate::data::own_blocks::OwnBlocks;
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
@@ -28,6 +31,8 @@ use crate::link::cluster::ClusterLink;
 const LEASE: Duration = Duration::from_millis(LEASE_MS);
 /// How long closing waits for last copies, and then for the coordinator. The cluster copes if we leave sooner.
 const CLOSE_TIME_MAX: Duration = Duration::from_millis(500);
+
+const WATCH_GAP: Duration = Duration::from_secs(1);
 
 /// Only a renewal ends a reader at the coordinator, so one is sent early after this many.
 const READERS_PER_RENEWAL_MAX: u32 = 256;
@@ -38,7 +43,7 @@ pub struct ClientSession {
     may_stream: bool,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
-    pub watcher: ConflictWatcher,
+    plane: Arc<DataPlane>,
     cluster: Arc<ClusterLink>,
     state: Mutex<State>,
     renew_early: Arc<Notify>,
@@ -57,12 +62,13 @@ struct State {
 
 impl ClientSession {
     pub fn start(
-        cluster: Arc<ClusterLink>,
+        plane: Arc<DataPlane>,
         id: SessionId,
         layout: Layout,
         may_stream: bool,
         renew_every: Duration,
     ) -> Arc<Self> {
+        let cluster = plane.cluster.clone();
         let state = State {
             next_seq: 0,
             readers_begun: 0,
@@ -81,7 +87,7 @@ impl ClientSession {
             layout,
             may_stream,
             uploads,
-            watcher: ConflictWatcher::default(),
+            plane,
             cluster,
             state: Mutex::new(state),
             renew_early,
@@ -155,17 +161,27 @@ impl ClientSession {
             warrants.entry(&warrant.pin).or_insert_with(|| (warrant.clone(), Vec::new())).1.push(seq);
         }
         let warrants = warrants.into_values().collect();
+        let watched = drivers.iter().filter_map(|driver| Some((driver.id.seq, driver.prepare_for_check()?))).collect();
         let open = drivers.into_iter().map(|driver| (driver.id.seq, driver.held(reign))).collect();
-        let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open, warrants });
+        let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open, warrants, watched });
         match self.cluster.ask_until(&request, sent_at + LEASE / 2).await {
-            Ok(Response::Renewed { aborted, is_outdated }) => {
+            Ok(Response::Renewed { aborted, is_outdated, prognoses, ticket }) => {
+                self.plane.side_reader.keep_ticket(sent_at, ticket);
                 let mut state = self.state.lock();
                 (state.renewed_at, state.is_outdated) = (sent_at, is_outdated);
-                let aborted: Vec<_> = aborted.iter().filter_map(|seq| state.open.get(seq)?.upgrade()).collect();
+                let driver = |seq| state.open.get(&seq)?.upgrade();
+                let aborted = Vec::from_iter(aborted.into_iter().filter_map(driver));
+                let prognoses = Vec::from_iter(prognoses.into_iter().filter_map(|(seq, it)| Some((driver(seq)?, it))));
                 drop(state);
                 for driver in aborted {
                     driver
                         .end_if_open(Error::expired(format!("transaction {} was aborted by someone else", driver.id)));
+                }
+                for (driver, prognosis) in prognoses {
+                    match prognosis {
+                        Prognosis::Doomed(conflict) => _ = driver.note_error(conflict),
+                        Prognosis::NeedsReplay => driver.send_queued(true),
+                    }
                 }
             }
             Err(error) if error.kind == ErrorKind::Expired || error.is_revocation() => _ = self.end(&error),
@@ -208,14 +224,19 @@ async fn keep_renewing(
 ) {
     let (host, mut reign) = (cluster.host.vital(), cluster.coordinator.reign());
     let Ok(session) = started.await else { return };
+    let mut due = host.now() + every;
     loop {
-        tokio::select! {
+        let is_urgent = tokio::select! {
             biased;
-            _ = host.timeout(every, cluster.coordinator.next_reign(reign)) => {}
-            () = early.notified() => {}
-        }
+            moved = host.timeout(WATCH_GAP.min(due - host.now()), cluster.coordinator.next_reign(reign)) => moved.is_ok(),
+            () = early.notified() => true,
+        };
         let Some(session) = session.upgrade().filter(|session| !session.state.lock().ended) else { return };
+        if !is_urgent && host.now() < due && !session.open_transactions().1.iter().any(|it| it.needs_check()) {
+            continue;
+        }
         reign = cluster.coordinator.reign();
         session.renew(reign).await;
+        due = host.now() + every;
     }
 }

@@ -170,3 +170,14 @@ async fn a_snapshot_that_is_only_read_outlasts_a_read_that_an_outage_has_failed(
     }
     assert!(!stage.world().aborted.contains(&txn));
 }
+
+#[tokio::test]
+async fn a_client_fetches_the_list_of_datanodes_for_a_write_and_not_for_a_small_read() {
+    let (stage, data) = (Stage::new("aaa", patient()), noise(1000));
+    stage.world().plant(path("/a"), &data);
+    stage.world().names_holders = true;
+    assert_eq!(stage.client.read(&path("/a")).await.unwrap(), data);
+    assert_eq!(stage.world().lists_fetched, 0);
+    stage.client.put(&path("/b"), data).await.unwrap();
+    assert_eq!(stage.world().lists_fetched, 1);
+}

@@ -25,7 +25,7 @@ fn heard(stage: &Stage) -> [Vec<u64>; 2] {
     for op in stage.world().executed.iter().flat_map(|request| request.steps.iter().flatten()) {
         match op {
             Op::Locate { offset, .. } => heard[0].push(*offset),
-            Op::HasRead { offset, .. } => heard[1].push(*offset),
+            Op::HasRead { ranges, .. } => heard[1].extend(ranges.iter().map(|range| range.start)),
             _ => {}
         }
     }

@@ -99,6 +99,9 @@ pub struct World {
     /// The datanodes that it tells readers are down.
     pub down: Vec<NodeName>,
     pub side_reads: usize,
+    /// How often the list of datanodes was fetched, and whether located ranges name their holders.
+    pub lists_fetched: usize,
+    pub names_holders: bool,
     /// Their answers, once made, wait while this is set.
     pub holds_side_reads: bool,
     pub declines_side_reads: bool,
@@ -325,6 +328,9 @@ impl World {
     }
 
     fn answer(&mut self, request: Request, bearer: Bearer) -> Option<Result<Response, Error>> {
+        let block = BlockId { txn: TxnId::default(), index: 0 };
+        let ticket =
+            KEY.sign(pactfs_types::ticket::ReadTicket { block, ranges: Vec::new(), bearer, validity: VALIDITY });
         let response = match request {
             Request::AwaitReign { after, .. } => {
                 (after < VALIDITY.reign).then_some(Response::Reigning(VALIDITY.reign))?
@@ -333,10 +339,16 @@ impl World {
                 id: SessionId(1),
                 layout: Layout { block_bytes: BLOCK_BYTES_MIN, copies: 3 },
                 lease_ms: LEASE_MS,
+                ticket,
                 may_stream: false,
             },
-            Request::Renew(_) => Response::Renewed { aborted: Vec::new(), is_outdated: false },
-            Request::Datanodes => Response::Datanodes(self.datanodes.clone()),
+            Request::Renew(_) => {
+                Response::Renewed { aborted: Vec::new(), is_outdated: false, prognoses: Vec::new(), ticket }
+            }
+            Request::Datanodes => {
+                self.lists_fetched += 1;
+                Response::Datanodes(self.datanodes.clone())
+            }
             Request::Allocate { txn, first, count, .. } => {
                 let datanodes: Vec<_> = self.datanodes.iter().map(|info| info.name).collect();
                 let ticket = |index| {
@@ -409,12 +421,13 @@ impl World {
             read_only: false,
             rechecks_rights: false,
             never_commits: false,
+            user: None,
         });
         let results = execute.steps.iter().map(|step| self.run(txn, step, bearer)).collect();
         let named = self.files.values().flatten().filter(|(of, _)| *of == txn).map(|(_, piece)| piece.block_index);
         let lacking: BTreeSet<u32> = named.filter(|&index| self.holders(BlockId { txn, index }).len() < 2).collect();
         match execute.commit {
-            false => Executed::Open { grant, results },
+            false => Executed::Open { grant, results, tickets: Vec::new() },
             true if lacking.is_empty() => Executed::Committed { results: Some(results), mark: None },
             true => Executed::NeedCopies { grant, results, block_indexes: lacking.into_iter().collect() },
         }
@@ -429,6 +442,10 @@ impl World {
         let answers = step.iter().map(|op| match op {
             Op::Write { path, pieces, .. } => {
                 self.files.entry(path.clone()).or_default().extend(pieces.iter().map(|&piece| (txn, piece)));
+                Ok(Answer::Done)
+            }
+            Op::WriteScattered { path, writes } => {
+                self.files.entry(path.clone()).or_default().extend(writes.iter().map(|&(_, piece)| (txn, piece)));
                 Ok(Answer::Done)
             }
             Op::Locate { path, offset, length } => Ok(Answer::Located(self.locate(path, *offset, *length, bearer))),
@@ -464,6 +481,8 @@ impl World {
             extents,
             blocks,
             version: ReadVersion::unedited(InodeId::ROOT),
+            is_writable: false,
+            holders: if self.names_holders { self.datanodes.clone() } else { Vec::new() },
         };
         located.sign_tickets(&KEY, bearer, VALIDITY);
         located

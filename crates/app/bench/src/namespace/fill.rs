@@ -97,6 +97,7 @@ impl NumberedFiles {
                             next_seq: txn.seq,
                             open: vec![],
                             warrants: Vec::new(),
+                            watched: Vec::new(),
                         }))
                         .await?;
                     renewed = Instant::now();
@@ -135,6 +136,7 @@ impl NumberedFiles {
             commit: true,
             waits_for_room: false,
             replayed: Vec::new(),
+            tickets: None,
             warrant: None,
         })
     }

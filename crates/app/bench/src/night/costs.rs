@@ -19,7 +19,8 @@ use crate::testbed::Testbed;
 const STATUS_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The parts of `coordinator_calls_per_task`.
-const COORDINATOR_CALLS: [(CallKind, &str); 6] = [
+const COORDINATOR_CALLS: [(CallKind, &str); 7] = [
+    (CallKind::Scheduler, "ledger_calls_per_task"),
     (CallKind::Session, "session_calls_per_task"),
     (CallKind::Query, "query_calls_per_task"),
     (CallKind::Step, "step_calls_per_task"),

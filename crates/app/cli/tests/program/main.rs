@@ -25,6 +25,7 @@ mod local_cluster;
 mod local_reads;
 mod maintenance;
 mod many_disks;
+mod messages;
 mod mount;
 mod namenode_aside;
 mod namenode_catching_up;

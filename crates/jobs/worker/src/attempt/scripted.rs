@@ -29,6 +29,7 @@ impl RunningAttempt {
             attempt: number,
             stdin,
             txn: files,
+            pinned: self.job.client.at(&self.job.job.pin),
             data: data.clone(),
         };
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pactfs_types::block_manager::{HostOrRack, Location, Report, Vitals};
-use pactfs_types::datanode::{PART_BYTES, Sickness};
+use pactfs_types::datanode::{DatanodeInfo, PART_BYTES, Sickness};
 use pactfs_types::{Incarnation, NodeName};
 use serde::{Deserialize, Serialize};
 
@@ -269,6 +269,26 @@ impl Datanode {
 
     pub(super) fn takes_copies(&self, block_bytes: u32) -> bool {
         self.is_open_to_copies() && self.has_room(block_bytes)
+    }
+
+    pub fn describe(&self, fetching: bool) -> DatanodeInfo {
+        let Location { addr, host, rack } = self.row.location.clone();
+        let Gauges { used_bytes, free_bytes, .. } = self.gauges;
+        DatanodeInfo {
+            name: self.name,
+            addr,
+            host,
+            rack,
+            disputed_rack: self.disputed_rack().map(str::to_owned),
+            live: self.is_live(),
+            draining: self.row.draining,
+            sickness: self.sickness(),
+            used_bytes,
+            free_bytes: if self.presence == Presence::Reporting { free_bytes } else { 0 },
+            in_maintenance: self.is_in_maintenance(),
+            fetching,
+            scrub_age_ms: self.gauges.vitals.scrub_age.map(|age| age.as_millis() as u64),
+        }
     }
 
     pub(super) fn inherit(name: NodeName, row: DatanodeRow) -> Self {

@@ -9,7 +9,6 @@ use pactfs_namespace::{Draft, Key, ReadView, Table};
 use pactfs_types::block_manager::{HostOrRack, Location};
 use pactfs_types::config::DEFAULT_RACK;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::{Error, NodeName};
 
 use super::datanode::{Datanode, DatanodeRow, Gauges, Leave, Presence, SurveyMark};
@@ -428,29 +427,6 @@ impl DatanodeTable {
         if has_news {
             self.recount();
         }
-    }
-
-    pub fn describe(&self, is_fetching: impl Fn(NodeName) -> bool) -> Vec<DatanodeInfo> {
-        let describe = |datanode: &Datanode| {
-            let Location { addr, host, rack } = datanode.row.location.clone();
-            let Gauges { used_bytes, free_bytes, .. } = datanode.gauges;
-            DatanodeInfo {
-                name: datanode.name,
-                addr,
-                host,
-                rack,
-                disputed_rack: datanode.disputed_rack().map(str::to_owned),
-                live: datanode.is_live(),
-                draining: datanode.row.draining,
-                sickness: datanode.sickness(),
-                used_bytes,
-                free_bytes: if datanode.presence == Presence::Reporting { free_bytes } else { 0 },
-                in_maintenance: datanode.is_in_maintenance(),
-                fetching: is_fetching(datanode.name),
-                scrub_age_ms: datanode.gauges.vitals.scrub_age.map(|age| age.as_millis() as u64),
-            }
-        };
-        self.all().map(describe).collect()
     }
 }
 

@@ -15,6 +15,7 @@ impl NamenodeState {
         }
         let kind = match request {
             Request::AwaitReign { .. } | Request::Revocations { .. } | Request::Renew(_) => return,
+            _ if peer.role == Role::Scheduler => CallKind::Scheduler,
             Request::OpenSession { .. } | Request::CloseSession { .. } => CallKind::Session,
             Request::Query { .. } | Request::SideRead(_) => CallKind::Query,
             Request::Execute(Execute { commit: false, .. }) => CallKind::Step,

@@ -5,58 +5,98 @@
 //! are all still there. But garbage collection only ever makes a row go missing, and a row that is found is the right
 //! one. So a member gives only answers that do not rest on a row's absence: every name on the path was found, and
 //! extents cover every byte. Holes, the end of the file and all errors are left to the coordinator.
+//!
+//! A job's pinned input is different, since that pin is a row. For as long as a member has the row, it has all the
+//! versions too, and so it can tell of holes and of the end of the file as well.
 
 use std::sync::Arc;
 
 use pactfs_namespace::{ReadView, Snapshot, Transaction};
-use pactfs_types::coordinator::{Refusal, SideRead};
+use pactfs_types::coordinator::{Grant, Refusal, SideRead};
+use pactfs_types::delegation::Delegation;
 use pactfs_types::op::{Answer, Located, Op};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity};
+use pactfs_types::{Error, Identity, Position, User};
 
 use super::NamenodeState;
 use crate::auditor::Requester;
-use crate::rights::check_still_acts_for;
+use crate::rights::{check_keeps_rights, check_still_acts_for, rights_of};
 use crate::txn_table;
 
 impl NamenodeState {
+    /// Returns `None` if only the coordinator can tell.
     pub(crate) fn side_read(&self, peer: &Identity, request: &SideRead) -> Result<Option<Located>, Refusal> {
         let bearer = Bearer::of(peer);
-        let ticket = self.ticket_key.verify(&request.ticket).filter(|ticket| ticket.bearer == bearer);
-        let (Some(grant), Some(ticket)) = (self.config.key.verify(&request.grant), ticket) else {
-            return Err(Error::denied("that grant or ticket is forged, or is somebody else's").into());
-        };
+        let forged = || Error::denied("that grant or ticket is forged, or is somebody else's");
+        let ticket = self.ticket_key.verify(&request.ticket).filter(|it| it.bearer == bearer).ok_or_else(forged)?;
+        let grant = request.grant.as_ref().map(|grant| self.config.key.verify(grant).ok_or_else(forged)).transpose()?;
         if !self.replica.is_member() {
             return Err(Refusal::Busy(format!("{} is not a member", self.name)));
         }
-        // Only the coordinator is sure to have the newest permissions.
-        if grant.rechecks_rights {
-            return Ok(None);
-        }
-        // Until the snapshot's batch is applied, a version that it superseded would still look current.
-        if self.store.applied() < grant.snapshot {
-            return Ok(None);
-        }
-        let Some(session) = txn_table::session_if_open(ReadView::newest(&self.store), grant.txn) else {
-            return Ok(None);
+        let mut located = match grant {
+            Some(grant) => self.locate_for_transaction(peer, grant, request)?,
+            None => self.locate_for_job(peer, request),
         };
-        if session.opener != bearer {
-            return Err(Error::denied(format!("transaction {} is somebody else's", grant.txn)).into());
-        }
-        if check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, request.warrant.as_ref()).is_err() {
-            return Ok(None);
-        }
+        located.iter_mut().for_each(|located| located.sign_tickets(&self.ticket_key, bearer, ticket.validity));
+        Ok(located)
+    }
 
-        let snapshot = Snapshot::new(self.store.clone(), grant.snapshot);
-        let mut query =
-            Transaction::for_query(Arc::new(session.user), snapshot).with_handle_key(self.config.key.clone());
-        let locate = Op::Locate { path: request.path.clone(), offset: request.offset, length: request.length };
-        let mut located = match query.run(&[locate]).map(|mut answers| answers.pop()) {
-            Ok(Some(Answer::Located(located))) if located.is_solid(request.length) => located,
-            _ => return Ok(None),
+    fn locate_for_transaction(
+        &self,
+        peer: &Identity,
+        grant: &Grant,
+        request: &SideRead,
+    ) -> Result<Option<Located>, Error> {
+        // Only the coordinator is sure to have the newest permissions. And until the snapshot's batch is applied, a version
+        // that it superseded would still look current.
+        if grant.rechecks_rights || self.store.applied() < grant.snapshot {
+            return Ok(None);
+        }
+        let (view, warrant) = (ReadView::newest(&self.store), request.warrant.as_ref());
+        let Some(session) = txn_table::session_if_open(view, grant.txn) else { return Ok(None) };
+        if session.opener != Bearer::of(peer) {
+            return Err(Error::denied(format!("transaction {} is somebody else's", grant.txn)));
+        }
+        let user = grant.user.clone().unwrap_or_else(|| Arc::new(session.user));
+        let has_lost_rights = grant.user.is_some()
+            && warrant.is_some_and(|warrant| check_keeps_rights(view, &warrant.submitter, &user).is_err());
+        if has_lost_rights || check_still_acts_for(view, peer, &user, warrant).is_err() {
+            return Ok(None);
+        }
+        let is_sure = |located: &Located| located.is_solid(request.length);
+        Ok(self.locate(Requester::within(peer, grant.txn), user, grant.snapshot, request, is_sure))
+    }
+
+    fn locate_for_job(&self, peer: &Identity, request: &SideRead) -> Option<Located> {
+        let (view, warrant) = (|| ReadView::newest(&self.store), request.warrant.as_ref()?);
+        let user = rights_of(view(), peer, Some(&Delegation::Job(warrant.clone()))).ok()?;
+        // A job's pin gives its submitter the rights of that time, so the newest permissions do not matter.
+        let pin =
+            view().named_pin(&warrant.pin).filter(|it| it.only_for.is_some() && it.check_open_to(&user).is_ok())?;
+        // Asked after the read, since the pin may have been deleted or narrowed during it.
+        let is_sure = |located: &Located| {
+            let is_kept = view().kept_files(&warrant.pin).is_none_or(|files| files.contains(located.version.inode));
+            is_kept && view().named_pin(&warrant.pin).is_some_and(|still| still.position == pin.position)
         };
-        self.auditor.note_steps(Requester::within(peer, grant.txn), &mut query);
-        located.sign_tickets(&self.ticket_key, bearer, ticket.validity);
-        Ok(Some(located))
+        let requester = Requester { peer, txn: None, snapshot: Some(&warrant.pin) };
+        self.locate(requester, Arc::new(user), pin.position, request, is_sure)
+    }
+
+    fn locate(
+        &self,
+        requester: Requester<'_>,
+        user: Arc<User>,
+        snapshot: Position,
+        request: &SideRead,
+        is_sure: impl FnOnce(&Located) -> bool,
+    ) -> Option<Located> {
+        let snapshot = Snapshot::new(self.store.clone(), snapshot);
+        let mut query = Transaction::for_query(user, snapshot).with_handle_key(self.config.key.clone());
+        let locate = Op::Locate { path: request.path.clone(), offset: request.offset, length: request.length };
+        let Some(Answer::Located(located)) = query.run(&[locate]).ok()?.pop() else { return None };
+        is_sure(&located).then(|| {
+            self.auditor.note_steps(requester, &mut query);
+            located
+        })
     }
 }

@@ -73,7 +73,7 @@ impl Coordinator {
             let names = Vec::from_iter(list.users.iter().filter(|(name, it)| generation(name) < **it).map(|it| it.0));
             tracing::info!(users = ?names, nodes = ?list.nodes.keys(), "repeating the revocations that datanodes remember");
             registry::revoke_all(draft, &list, this.leadership.reign());
-            this.end_sessions(draft, |session| names.contains(&&session.user.name) && !session.user.superuser)
+            this.end_work_of(draft, |user| names.contains(&&user.name) && !user.superuser)
         });
         let aborted = recording.await?;
         self.revocations.catch_up();
@@ -105,8 +105,8 @@ impl Coordinator {
         };
         registry::put_account(draft, name, &account);
         let now = User { name: name.to_owned(), groups: account.groups.clone(), superuser: false };
-        let aborted = self.end_sessions(draft, |session| {
-            session.user.name == name && !session.user.superuser && (account.is_revoked || !now.covers(&session.user))
+        let aborted = self.end_work_of(draft, |user| {
+            user.name == name && !user.superuser && (account.is_revoked || !now.covers(user))
         });
         Ok((Response::Changed(Some(account)), aborted))
     }
@@ -124,6 +124,15 @@ impl Coordinator {
         let keys = [Role::Scheduler, Role::Worker, Role::Mount].map(|role| Identity::new(role, &name));
         let aborted = self.end_sessions(draft, |session| keys.iter().any(|key| session.was_opened_by(key)));
         Ok((Response::NodeRevoked, aborted))
+    }
+
+    /// Ends these users' sessions, and their tasks' transactions in workers' shared sessions. Returns all that it aborts.
+    fn end_work_of(&self, draft: &mut Draft, is_meant: impl Fn(&User) -> bool) -> Vec<TxnId> {
+        let shared = self.sessions.all().into_iter().filter(|session| session.is_shared());
+        let mut aborted = Vec::from_iter(shared.flat_map(|session| session.transactions_for(&is_meant)));
+        aborted.retain(|&txn| self.end(draft, txn) == Some(Outcome::Aborted));
+        aborted.extend(self.end_sessions(draft, |session| is_meant(&session.user)));
+        aborted
     }
 
     /// Returns the transactions that end with them.

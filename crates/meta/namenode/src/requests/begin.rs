@@ -27,6 +27,7 @@ impl Coordinator {
     pub(super) fn find_or_begin(
         &self,
         session: &Arc<Session>,
+        user: &Arc<User>,
         txn: TxnId,
         start: &Start,
     ) -> Result<(Arc<OpenTxn>, bool), Error> {
@@ -41,16 +42,22 @@ impl Coordinator {
         if let Some(open) = session.txn(txn.seq) {
             return Ok((open, false));
         }
-        if session.transactions_of_user() >= self.config.user_transactions_max {
-            let (user, most) = (&session.user.name, self.config.user_transactions_max);
+        if self.sessions.transactions_of(session, user) >= self.config.user_transactions_max {
+            let (user, most) = (&user.name, self.config.user_transactions_max);
             return Err(Error::unavailable(format!("{user} has {most} transactions open, the most allowed; end some")));
         }
-        let snapshot = self.grant(txn, self.pin(name, &session.user)?, start);
-        let open = (!self.has_outcome(txn)).then(|| session.begin(snapshot, self.host.now())).flatten();
+        let snapshot = self.grant(txn, self.pin(name, user)?, start, session.is_shared().then(|| user.clone()));
+        let open = (!self.has_outcome(txn)).then(|| session.begin(&self.sessions, snapshot, self.host.now())).flatten();
         open.map(|open| (open, name.is_none())).ok_or_else(|| expired(txn))
     }
 
-    fn grant(&self, txn: TxnId, PinnedSnapshot { pin, rechecks_rights }: PinnedSnapshot, start: &Start) -> Granted {
+    fn grant(
+        &self,
+        txn: TxnId,
+        PinnedSnapshot { pin, rechecks_rights }: PinnedSnapshot,
+        start: &Start,
+        user: Option<Arc<User>>,
+    ) -> Granted {
         let (read_only, never_commits) =
             (matches!(start, Start::Named(_)), matches!(start, Start::Reader) || pin.is_narrow());
         Granted {
@@ -60,6 +67,7 @@ impl Coordinator {
                 read_only,
                 rechecks_rights,
                 never_commits,
+                user,
             }),
             pin,
         }
@@ -67,7 +75,7 @@ impl Coordinator {
 
     /// The transaction that holds `grant`, which an earlier reign may have given.
     pub(super) fn resume(&self, session: &Arc<Session>, grant: &Signed<Grant>) -> Option<Arc<OpenTxn>> {
-        session.resume(grant, &self.host, || {
+        session.resume(&self.sessions, grant, &self.host, || {
             let claim = self.config.key.verify(grant).filter(|claim| !self.has_outcome(claim.txn))?;
             if claim.is_narrow() { self.pins.share_narrow(claim.snapshot) } else { self.pins.share(claim.snapshot) }
         })
@@ -97,7 +105,7 @@ impl Coordinator {
 
     pub(crate) fn new_transaction(&self, open: &OpenTxn) -> Transaction {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
-        Transaction::new(open.id, open.session.user.clone(), granted.pin.snapshot.clone(), now_ns)
+        Transaction::new(open.id, open.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .rechecking_rights(granted.grant.claim.rechecks_rights)
             .with_overwrites(self.pipeline.overwrites.clone())
             .with_handle_key(self.config.key.clone())
@@ -107,8 +115,9 @@ impl Coordinator {
 
     /// Moves a transaction whose client has seen nothing to the newest snapshot.
     pub(super) fn start_over(&self, open: &OpenTxn) -> Transaction {
-        *open.snapshot.lock() =
-            self.grant(open.id, PinnedSnapshot { pin: self.pins.newest(), rechecks_rights: false }, &Start::Fresh);
+        let newest = PinnedSnapshot { pin: self.pins.newest(), rechecks_rights: false };
+        let user = open.session.is_shared().then(|| open.user.clone());
+        *open.snapshot.lock() = self.grant(open.id, newest, &Start::Fresh, user);
         self.new_transaction(open)
     }
 }

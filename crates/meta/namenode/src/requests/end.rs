@@ -13,7 +13,7 @@ use crate::txn_table;
 
 impl Coordinator {
     /// Aborts a transaction, unless it has ended. Returns its outcome, if that is known.
-    fn end(&self, draft: &mut Draft, txn: TxnId) -> Option<Outcome> {
+    pub(super) fn end(&self, draft: &mut Draft, txn: TxnId) -> Option<Outcome> {
         if let Some(session) = self.sessions.get(txn.session) {
             session.release(txn.seq);
             if session.allows(txn.seq) && txn_table::recorded(draft.view(), txn).is_none() {

@@ -6,7 +6,7 @@
 //! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
 //!    [memory](crate::memory) for them.
 //! 3. [`Coordinator::commit`] queues the transaction for the sequencer, through [`Coordinator::sequence`], and waits.
-//! 4. [`Coordinator::decide`] runs in the sequencer. It checks a script's warrant again, the receipts of new blocks and
+//! 4. [`Coordinator::decide`] runs in the sequencer. It checks a worker's warrant again, the receipts of new blocks and
 //!    the disk reserve, has the reads validated and the quotas checked, and adds the writes and the outcome to the batch.
 //! 5. Once that batch is on every member's disk, `commit` tells the auditor, and answers the client.
 //!
@@ -32,7 +32,7 @@ use crate::admission::{Applicant, Permit, WAIT_MAX};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::progress::{Committing, TxnProgress};
-use crate::rights::{check_run_lasts, check_still_acts_for};
+use crate::rights::{check_keeps_rights, check_run_lasts, user_within};
 use crate::sessions::OpenTxn;
 use crate::txn_table;
 
@@ -70,7 +70,7 @@ impl Coordinator {
         self: &Arc<Self>,
         peer: &Identity,
         applicant: Applicant<'_>,
-        request: Execute,
+        mut request: Execute,
     ) -> Result<Executed, Refusal> {
         let Some(session) = self.sessions.get_own(request.txn.session, peer)? else {
             let outcome = self.outcome_without_session(peer, request.txn).await?;
@@ -79,19 +79,32 @@ impl Coordinator {
         if session.txn(request.txn.seq).is_none() {
             self.check_ledger_room(&session.user, 1)?;
         }
-        let warranted =
-            check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, request.warrant.as_deref());
-        if let Err(error) = warranted.and_then(|()| check_count(&request.steps)) {
-            return self.refuse(request.txn, error).await;
-        }
-        // Before the snapshot is taken, or that would grow stale in the queue: dearer to validate, and likelier to lose.
-        let permit = self.admit(applicant, &session.user, request.commit).await?;
-        let (open, unseen) = match self.find_or_begin(&session, request.txn, &request.start) {
-            Ok(found) => found,
-            Err(error) => return self.refuse(request.txn, error).await,
+        let warrant = request.warrant.as_deref();
+        let user = user_within(ReadView::newest(&self.store), peer, &session, warrant);
+        let user = match user.and_then(|user| check_count(&request.steps).map(|()| user)) {
+            Ok(user) => user,
+            Err(error) => return Box::pin(self.refuse(request.txn, error)).await,
         };
-        session.note_warrant(request.txn.seq, request.warrant.as_deref());
+        // Before the snapshot is taken, or that would grow stale in the queue: dearer to validate, and likelier to lose.
+        let permit = self.admit(applicant, &user, request.commit).await?;
+        let found = self.find_or_begin(&session, &user, request.txn, &request.start).and_then(|(open, unseen)| {
+            if let Some(warrant) = warrant.filter(|_| session.is_shared()) {
+                check_keeps_rights(ReadView::newest(&self.store), &warrant.submitter, &open.user)?;
+            }
+            Ok((open, unseen))
+        });
+        let (open, unseen) = match found {
+            Ok(found) => found,
+            Err(error) => return Box::pin(self.refuse(request.txn, error)).await,
+        };
+        session.note_warrant(request.txn.seq, warrant, &user);
+        let wanted = request.tickets.take().map(|wanted| (open.clone(), wanted));
         let mut executed = self.run_request(peer, open, request, unseen, Some(permit)).await?;
+        if let (Executed::Open { tickets, .. }, Some((open, wanted))) = (&mut executed, wanted)
+            && session.txn(open.id.seq).is_some()
+        {
+            *tickets = self.tickets_in_advance(peer, &open, &wanted);
+        }
         if let Executed::Open { results, .. }
         | Executed::NeedCopies { results, .. }
         | Executed::Committed { results: Some(results), .. } = &mut executed
@@ -156,8 +169,9 @@ impl Coordinator {
         }
         // Even one that only read: were its commit acknowledged unrecorded, a successor would call it aborted.
         if request.commit {
-            let run_folder = request.warrant.and_then(|warrant| warrant.run_folder());
-            let steps = Committing { results, rerunnable: unseen.then_some(steps), was_brief, run_folder };
+            let run_folder = request.warrant.as_ref().and_then(|warrant| warrant.run_folder());
+            let submitter = request.warrant.filter(|_| open.session.is_shared()).map(|it| Box::new(it.submitter));
+            let steps = Committing { results, rerunnable: unseen.then_some(steps), was_brief, run_folder, submitter };
             return self.commit(peer, PendingCommit { open, progress, steps, waits_for_room }, permit).await;
         }
 
@@ -169,7 +183,7 @@ impl Coordinator {
         } else if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
-        let answer = progress.answered(Executed::Open { grant, results });
+        let answer = progress.answered(Executed::Open { grant, results, tickets: Vec::new() });
         if request.replayed.is_empty() {
             return Ok(answer);
         }
@@ -202,7 +216,7 @@ impl Coordinator {
             if !self.keep(peer, open, progress, transaction, &results) {
                 return;
             }
-            progress.answered(Executed::Open { grant: grant.clone(), results });
+            progress.answered(Executed::Open { grant: grant.clone(), results, tickets: Vec::new() });
         }
     }
 
@@ -237,7 +251,7 @@ impl Coordinator {
         {
             drop(permit.take());
             let file = transaction.edited_files().next();
-            let admitted = self.admit_scattered_writes(&pending.open.session.user, file, writes);
+            let admitted = self.admit_scattered_writes(&pending.open.user, file, writes);
             let Ok(share) = Box::pin(self.host.timeout(WAIT_MAX, admitted)).await else {
                 pending.progress.waiting_commit = Some(pending.steps);
                 return Ok(Executed::PutOff);
@@ -312,7 +326,8 @@ impl Coordinator {
 
     /// Runs inside the sequencer. Returns `None`, and leaves the transaction open, if it conflicts and `may_lose`.
     fn decide(&self, draft: &mut Draft, pending: &PendingCommit, may_lose: bool) -> Option<Decision> {
-        let PendingCommit { open, progress, steps: Committing { results, run_folder, .. }, waits_for_room } = pending;
+        let PendingCommit { open, progress, steps: Committing { results, run_folder, submitter, .. }, waits_for_room } =
+            pending;
         let txn = open.id;
         if !open.session.allows(txn.seq) || txn_table::recorded(draft.view(), txn).is_some() {
             open.session.release(txn.seq);
@@ -320,6 +335,7 @@ impl Coordinator {
         }
         let transaction = progress.transaction.as_ref().expect("its steps have run");
         let fenced = run_folder.as_ref().and_then(|folder| check_run_lasts(draft.view(), folder).err());
+        let fenced = fenced.or_else(|| check_keeps_rights(draft.view(), submitter.as_ref()?, &open.user).err());
         let failed = results.iter().find_map(|result| result.as_ref().err()).or(transaction.failed_copy());
         let committed = match fenced.as_ref().or(failed) {
             Some(failure) => Err(failure.clone()),
@@ -352,7 +368,7 @@ impl Coordinator {
             }
             self.turns.note_loss(txn, &progress.losses, transaction, draft);
         }
-        if let Some(file) = transaction.file_to_lease().filter(|_| committed.is_ok()) {
+        if let Some(file) = transaction.file_to_lease().filter(|_| committed.is_ok() && !open.session.is_shared()) {
             self.lease_to_maker(draft, file, &open.session);
         }
         let added = match &committed {

@@ -1,20 +1,21 @@
 //! Session leases: opening, renewing and ending a client's session.
 //!
 //! One renewal keeps all of a client's transactions open. It lists them, and any that it leaves out is aborted. It also
-//! carries their grants, which is how a new coordinator learns which snapshots are still in use.
+//! carries their grants, which is how a new coordinator learns which snapshots are still in use. And it asks
+//! for the [early validation](super::early_validation) of those that are watched.
 
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Held, Outcome, Refusal, Renewal, Response};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Format, Identity, Role, SessionId, TxnId};
+use pactfs_types::{Error, Identity, Role, SessionId, TxnId, User};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 use crate::coordinator::Coordinator;
 use crate::registry;
-use crate::rights::{check_still_acts_for, rights_of};
-use crate::sessions::{Narrowed, RenewalBounds, Session, too_many_open};
+use crate::rights::{rights_of, user_within};
+use crate::sessions::{Narrowed, RenewalBounds, Session, shared_user, too_many_open};
 use crate::txn_table::{self, Marks, SessionRow};
 
 /// The kernel's limit on a machine's name.
@@ -28,11 +29,11 @@ impl Coordinator {
         first: Option<SessionId>,
         host: Option<String>,
     ) -> Result<Response, Refusal> {
-        let peer = peer.clone();
+        let opener = peer.clone();
         // It ends up in a row, and on an administrator's terminal.
         let host = host.filter(|host| host.len() <= HOST_BYTES_MAX && host.bytes().all(|byte| byte.is_ascii_graphic()));
         let opening = self.change(move |this, draft| {
-            (this.add_session(draft, &peer, as_user.as_ref(), first, host), draft.view().format_in_force())
+            (this.add_session(draft, &opener, as_user.as_ref(), first, host), draft.view().format_in_force())
         });
         let (id, format) = opening.await?;
         let lease_ms = self.config.lease.as_millis() as u64;
@@ -40,6 +41,7 @@ impl Coordinator {
             id: id?,
             layout: self.config.layout,
             lease_ms,
+            ticket: self.ticket_for_side_reads(peer),
             may_stream: format >= Some(pactfs_types::Format(3)),
         })
     }
@@ -54,6 +56,11 @@ impl Coordinator {
         host: Option<String>,
     ) -> Result<SessionId, Refusal> {
         let user = rights_of(draft.view(), peer, as_user)?;
+        let run_folder = match (peer.role, as_user) {
+            (Role::Worker, Some(Delegation::Job(warrant))) => warrant.run_folder(),
+            _ => None,
+        };
+        let user = if peer.role == Role::Worker && run_folder.is_none() { shared_user(peer) } else { user };
         if !matches!(peer.role, Role::User | Role::Admin) && registry::is_node_revoked(draft.view(), &peer.name) {
             return Err(Error::revoked(&peer.name).into());
         }
@@ -61,10 +68,6 @@ impl Coordinator {
             return Err(Refusal::Busy(format!("{} has too many clients connected", user.name)));
         }
         self.check_ledger_room(&user, 1)?;
-        let run_folder = match (peer.role, as_user) {
-            (Role::Worker, Some(Delegation::Job(warrant))) => warrant.run_folder(),
-            _ => None,
-        };
         let row = SessionRow {
             opener: Bearer::of(peer),
             first,
@@ -92,7 +95,7 @@ impl Coordinator {
         if renewal.open.len().max(warranted) > self.listed_max() {
             return Err(too_many_open(&session.user));
         }
-        let _renewing = session.renewing.lock().await;
+        let renewing = session.renewing.lock().await;
         let share = self.admit_bookkeeping(&session.user.name, renewal.open.len() + session.weight()).await;
 
         // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
@@ -112,12 +115,14 @@ impl Coordinator {
             let view = ReadView::newest(&self.store);
             open.retain(|&seq| !session.has_outlived_warrant(view, seq));
             // An earlier reign may have been the last to see a transaction's warrant.
-            if view.format_in_force() >= Some(Format(7)) {
-                let is_good = |warrant| check_still_acts_for(view, peer, &session.user, Some(warrant)).is_ok();
-                let good = renewal.warrants.iter().filter(|(warrant, _)| is_good(warrant));
-                let warranted = FxHashSet::from_iter(good.flat_map(|(_, txns)| txns));
-                open.retain(|seq| warranted.contains(seq));
+            let mut warranted = FxHashSet::default();
+            for (warrant, txns) in &renewal.warrants {
+                if let Ok(submitter) = user_within(view, peer, &session, Some(warrant)) {
+                    txns.iter().for_each(|&seq| session.note_warrant(seq, Some(warrant), &submitter));
+                    warranted.extend(txns.iter().filter(|&&seq| may_be_for(&session, seq, &submitter)).copied());
+                }
             }
+            open.retain(|seq| warranted.contains(seq));
         }
         let account = registry::account(ReadView::newest(&self.store), &session.user.name);
         let is_outdated =
@@ -128,7 +133,9 @@ impl Coordinator {
             self.change(move |this, draft| (this.narrow(draft, &renewed, renewal.next_seq, open, complete), share));
         let Narrowed { aborted, abandoned, .. } = narrowed.await?.0?.ok_or(expired)?;
         abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
-        Ok(Response::Renewed { aborted, is_outdated })
+        drop(renewing);
+        let prognoses = self.validate_early(&session, renewal.watched).await;
+        Ok(Response::Renewed { aborted, is_outdated, prognoses, ticket: self.ticket_for_side_reads(peer) })
     }
 
     fn narrow(
@@ -160,4 +167,9 @@ impl Coordinator {
         ended.await?.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         Ok(())
     }
+}
+
+/// False if the transaction is known to be another user's.
+fn may_be_for(session: &Session, seq: u64, submitter: &User) -> bool {
+    [&submitter.name, &session.user.name].contains(&&session.owner_of(seq).name)
 }

@@ -19,7 +19,7 @@ mod steps;
 mod tickets;
 
 use pactfs_net::Call;
-use pactfs_types::coordinator::{self as protocol, ALLOCATION_MAX, Executed, Refusal, Request, Response};
+use pactfs_types::coordinator::{self as protocol, Executed, Refusal, Request, Response, TicketsWanted};
 use pactfs_types::op::Op;
 use pactfs_types::{Error, Identity, Role, block_manager};
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl Coordinator {
         class: Class,
     ) -> Result<Response, Refusal> {
         let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
-        if matches!(call.request, Request::CheckReads { .. } | Request::Quotas | Request::Accounts(_)) {
+        if matches!(call.request, Request::Quotas | Request::Accounts(_)) {
             self.check_witnessed()?;
         }
         match call.request {
@@ -79,17 +79,13 @@ impl Coordinator {
                 }
             }
             Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, warrant } => {
-                self.check_may_store(peer, txn, warrant.as_deref()).await?;
-                self.check_overdraft(peer, txn, stored_bytes)?;
-                let indexes = first..first.saturating_add(count.min(ALLOCATION_MAX));
-                let tickets = self.allocate(peer, txn, indexes, copies, near.as_deref(), &avoid).await?;
-                self.sessions.get(txn.session).inspect(|session| session.note_warrant(txn.seq, warrant.as_deref()));
-                Ok(tickets)
+                let wanted = TicketsWanted { first, count, copies, near, avoid, stored_bytes };
+                self.allocate(peer, txn, warrant.as_deref(), &wanted).await.map(Response::Tickets)
             }
             Request::Abort { txn } => {
                 let may_abort = |session: &Session| {
                     session.was_opened_by(peer)
-                        || peer.user().is_some_and(|it| it.superuser || it.name == session.user.name)
+                        || peer.user().is_some_and(|it| it.superuser || it.name == session.owner_of(txn.seq).name)
                 };
                 require_client(peer)?;
                 let outcome = match self.sessions.get(txn.session) {
@@ -110,7 +106,6 @@ impl Coordinator {
                 let outcome = self.pipeline.submit(move |draft| txn_table::outcome(draft.view(), txn)).await?;
                 self.vouch_for(txn, outcome.ok_or_else(|| forgotten(txn))?).map(Response::Outcome)
             }
-            Request::CheckReads { session, watched } => self.check_reads(peer, session, watched).await,
             Request::TakeLease { session, path, inode, warrant, wait_ms } => {
                 let session = self.session_to_lease(peer, session, warrant.as_deref()).await?;
                 let wait = std::time::Duration::from_millis(wait_ms.into());

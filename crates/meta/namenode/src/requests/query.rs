@@ -7,8 +7,8 @@ use futures::future::join;
 use pactfs_namespace::{ReadView, Transaction};
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::delegation::Delegation;
-use pactfs_types::op::{Op, Step};
-use pactfs_types::{Error, Identity};
+use pactfs_types::op::{Answer, Op, Step};
+use pactfs_types::{Error, Identity, Role};
 use std::sync::Arc;
 
 use super::begin::PinnedSnapshot;
@@ -72,6 +72,14 @@ impl Coordinator {
             return Err(Refusal::NotCoordinator);
         }
         self.add_tickets(peer, &mut results);
+        if matches!(peer.role, Role::User | Role::Admin)
+            && let [Ok(answers)] = &mut results[..]
+            && let [Answer::Located(located)] = &mut answers[..]
+            && let [block] = &located.blocks[..]
+            && block.fragments.is_empty()
+        {
+            located.holders = self.block_manager.describe(&block.datanodes);
+        }
         Ok(Response::Results(results))
     }
 }

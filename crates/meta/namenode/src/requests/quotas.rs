@@ -3,7 +3,7 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::quota::QuotaSubject;
-use pactfs_types::{Identity, Position, TxnId};
+use pactfs_types::{Identity, Position, TxnId, User};
 
 use crate::coordinator::Coordinator;
 use crate::quotas::{check_hoard, check_uncommitted};
@@ -23,10 +23,8 @@ impl Coordinator {
     }
 
     /// `stored_bytes` is the client's own word.
-    pub(super) fn check_overdraft(&self, peer: &Identity, txn: TxnId, stored_bytes: u64) -> Result<(), Refusal> {
-        let Some(session) = self.sessions.get_own(txn.session, peer)? else { return Ok(()) };
-        let reported = self.overdrafts.read().check(txn);
-        let (view, user) = (ReadView::newest(&self.store), &session.user);
+    pub(super) fn check_overdraft(&self, user: &User, txn: TxnId, stored_bytes: u64) -> Result<(), Refusal> {
+        let (view, reported) = (ReadView::newest(&self.store), self.overdrafts.read().check(txn));
         let mut checked = reported.and_then(|()| check_uncommitted(view, user, stored_bytes));
         if let Some(hoard) = self.hoards.read().get(&user.name).filter(|_| checked.is_ok()) {
             checked = check_hoard(view, user, hoard.bytes);
@@ -38,6 +36,6 @@ impl Coordinator {
                 )));
             }
         }
-        Ok(checked.inspect_err(|refusal| self.auditor.note_refusal(peer, Some(&session.user), None, refusal))?)
+        Ok(checked?)
     }
 }

@@ -98,8 +98,7 @@ impl Coordinator {
         let mut claims = Vec::new();
         let mut turn = None;
         loop {
-            let long_commit =
-                if is_long { Some(self.admit_long_commit(&pending.open.session.user).await) } else { None };
+            let long_commit = if is_long { Some(self.admit_long_commit(&pending.open.user).await) } else { None };
             let may_lose = pending.steps.rerunnable.is_some() && losses < LOSSES_MAX;
             let runs_alone = may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE;
             let enough_for_room = self.host.now() - asked >= ROOM_WAIT_MAX;
@@ -219,7 +218,7 @@ impl Coordinator {
         losses: &mut ConflictHistory,
     ) -> Result<Option<Turn>, Deposed> {
         let client = holder.session.holder();
-        let (user, turn_max) = (holder.session.user.clone(), self.config.turn_max);
+        let (user, turn_max) = (holder.user.clone(), self.config.turn_max);
         let Some(queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
         // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
         let claim = self.file_leases.claim(losses.files.iter().copied(), client);

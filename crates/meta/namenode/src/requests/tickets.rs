@@ -2,64 +2,88 @@
 
 use pactfs_namespace::ReadView;
 use pactfs_types::config::check_copies;
-use pactfs_types::coordinator::{Refusal, Response};
+use pactfs_types::coordinator::{ALLOCATION_MAX, Refusal, TicketsWanted};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::history::CommitMark;
-use pactfs_types::ticket::{Bearer, Signed, WriteTicket};
-use pactfs_types::{BlockId, Error, FilesystemId, Format, Identity, NAME_BYTES_MAX, NodeName, Role, TxnId};
+use pactfs_types::ticket::{Bearer, ReadTicket, Signed, WriteTicket};
+use pactfs_types::{BlockId, Error, FilesystemId, Format, Identity, NAME_BYTES_MAX, Role, TxnId};
 use std::sync::Arc;
 
 use pactfs_types::op::{Answer, StepResult};
 
 use super::end::expired;
 use crate::coordinator::Coordinator;
-use crate::rights::check_still_acts_for;
+use crate::rights::user_within;
+use crate::sessions::OpenTxn;
 use crate::txn_table;
 
 /// Placement searches this list many times over, under a lock that commits need.
 const AVOIDED_MAX: usize = 2048;
 
 impl Coordinator {
-    pub(super) async fn check_may_store(
-        &self,
-        peer: &Identity,
-        txn: TxnId,
-        warrant: Option<&Warrant>,
-    ) -> Result<(), Refusal> {
-        if peer.role == Role::Worker
-            && let Some(session) = self.sessions.get_own(txn.session, peer)?
-        {
-            let warranted = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant);
-            if let Err(refusal) = warranted {
-                self.leadership.confirm_for_client().await?;
-                return Err(refusal.into());
-            }
-        }
-        Ok(())
-    }
-
-    /// Chooses datanodes for each of these blocks of `txn`, and signs a ticket to write it there.
+    /// Answers [`Request::Allocate`](pactfs_types::coordinator::Request::Allocate).
     pub(super) async fn allocate(
         self: &Arc<Self>,
         peer: &Identity,
         txn: TxnId,
-        indexes: std::ops::Range<u32>,
-        copies: u8,
-        near: Option<&str>,
-        avoid: &[NodeName],
-    ) -> Result<Response, Refusal> {
-        check_copies(copies)?;
-        if avoid.len() > AVOIDED_MAX || near.is_some_and(|host| host.len() > NAME_BYTES_MAX) {
-            return Err(Error::invalid("a request for tickets avoids too many datanodes, or names no host").into());
-        }
+        warrant: Option<&Warrant>,
+        wanted: &TicketsWanted,
+    ) -> Result<Vec<Signed<WriteTicket>>, Refusal> {
         let session = self.sessions.get_own(txn.session, peer)?;
-        // Before the outcome is looked up, so that an end which comes in between releases it.
-        session.iter().for_each(|session| session.note_upload(txn.seq, self.host.now()));
+        if let Some(session) = &session {
+            let user = match user_within(ReadView::newest(&self.store), peer, session, warrant) {
+                Ok(user) => user,
+                Err(refusal) => {
+                    self.leadership.confirm_for_client().await?;
+                    return Err(refusal.into());
+                }
+            };
+            self.check_overdraft(&user, txn, wanted.stored_bytes).inspect_err(|refusal| {
+                if let Refusal::Failed(error) = refusal {
+                    self.auditor.note_refusal(peer, Some(&user), None, error);
+                }
+            })?;
+            // Before the outcome is looked up, so that an end which comes in between releases it.
+            session.note_upload(txn.seq, self.host.now());
+            session.note_warrant(txn.seq, warrant, &user);
+            // Its blocks must count against the quota of the user who stores them.
+            if session.owner_of(txn.seq).name != user.name {
+                return Err(Refusal::Busy(format!("transaction {txn} is not known to be {}'s", user.name)));
+            }
+        }
         if !session.as_ref().is_some_and(|session| session.allows(txn.seq)) || self.has_outcome(txn) {
             session.iter().for_each(|session| session.forget_upload(txn.seq));
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
             return Err(expired(txn).into());
+        }
+        self.sign_write_tickets(peer, txn, wanted)
+    }
+
+    /// The tickets that go with the answer to an open transaction's steps. It gets none if they would be refused: its
+    /// client then asks again when it has a block to store, and is told why.
+    pub(super) fn tickets_in_advance(
+        &self,
+        peer: &Identity,
+        open: &OpenTxn,
+        wanted: &TicketsWanted,
+    ) -> Vec<Signed<WriteTicket>> {
+        let allowed = self.check_overdraft(&open.user, open.id, wanted.stored_bytes);
+        allowed.and_then(|()| self.sign_write_tickets(peer, open.id, wanted)).unwrap_or_default()
+    }
+
+    /// Chooses datanodes for each of these blocks of `txn`, and signs a ticket to write it there.
+    fn sign_write_tickets(
+        &self,
+        peer: &Identity,
+        txn: TxnId,
+        wanted: &TicketsWanted,
+    ) -> Result<Vec<Signed<WriteTicket>>, Refusal> {
+        let &TicketsWanted { first, count, copies, ref near, ref avoid, .. } = wanted;
+        let (indexes, near) = (first..first.saturating_add(count.min(ALLOCATION_MAX)), near.as_deref());
+        check_copies(copies)?;
+        if avoid.len() > AVOIDED_MAX || near.is_some_and(|host| host.len() > NAME_BYTES_MAX) {
+            return Err(Error::invalid("a request for tickets avoids too many datanodes, or names no host").into());
         }
         if txn.session > txn_table::last_session(ReadView::newest(&self.store)) {
             // Its id was guessed. Were its batch lost, its blocks would look like those of a history that was rolled back.
@@ -71,7 +95,18 @@ impl Coordinator {
             let datanodes = self.block_manager.place(copies, near, avoid)?;
             Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity, mark }))
         });
-        tickets.collect::<Result<_, _>>().map(Response::Tickets)
+        tickets.collect()
+    }
+
+    /// A ticket for no bytes, which `peer` shows with its side reads. The tickets that members give for those expire with it.
+    pub(super) fn ticket_for_side_reads(&self, peer: &Identity) -> Signed<ReadTicket> {
+        let block = BlockId { txn: TxnId::default(), index: 0 };
+        self.ticket_key.sign(ReadTicket {
+            block,
+            ranges: Vec::new(),
+            bearer: Bearer::of(peer),
+            validity: self.validity(),
+        })
     }
 
     /// For a commit that is decided. Datanodes of an earlier format could not be told of it.

@@ -24,8 +24,7 @@ impl Coordinator {
         loop {
             let began = self.host.now();
             if began >= count_due && self.hoard_bounds().is_some() {
-                let pin_of =
-                    |open: Arc<OpenTxn>| (open.session.user.name.clone(), open.snapshot.lock().pin.snapshot.clone());
+                let pin_of = |open: Arc<OpenTxn>| (open.user.name.clone(), open.snapshot.lock().pin.snapshot.clone());
                 let (store, open) =
                     (self.store.clone(), self.sessions.transactions().into_iter().map(pin_of).collect());
                 counted = self.host.blocking(move || hoarded_bytes(&store, open)).await;
@@ -58,11 +57,12 @@ impl Coordinator {
         loop {
             self.host.sleep(REVIEW_EVERY).await;
             let stored = self.block_manager.uncommitted_bytes().into_iter();
-            let stored: Vec<_> =
-                stored.filter_map(|(txn, bytes)| Some((self.sessions.get(txn.session)?, txn, bytes))).collect();
+            let stored: Vec<_> = stored
+                .filter_map(|(txn, bytes)| Some((self.sessions.get(txn.session)?.owner_of(txn.seq), txn, bytes)))
+                .collect();
             let lasting = {
                 let mut overdrafts = self.overdrafts.write();
-                let stored = stored.iter().map(|(session, txn, bytes)| (&*session.user, *txn, *bytes));
+                let stored = stored.iter().map(|(user, txn, bytes)| (&**user, *txn, *bytes));
                 overdrafts.review(ReadView::newest(&self.store), stored);
                 overdrafts.lasting(REVIEWS_BEFORE_ABORT)
             };

@@ -135,6 +135,7 @@ impl Session {
             commit,
             waits_for_room: false,
             replayed: Vec::new(),
+            tickets: None,
             warrant: self.warrant.clone(),
         };
         match self.ask(Request::Execute(execute)).await? {
@@ -270,6 +271,7 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        tickets: None,
         warrant: None,
     };
     let answer = eve.ask(Request::Execute(execute)).await;
@@ -329,6 +331,7 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        tickets: None,
         warrant: None,
     });
     for copies in [3, 1] {
@@ -345,7 +348,14 @@ async fn the_last_number_does_not_open_again_when_outcomes_are_forgotten() {
     let eve = namenodes.session(Role::User, "eve").await;
     eve.begin(u64::MAX, vec![mkdir("/last")], true).await.unwrap();
     eve.begin(0, vec![mkdir("/later")], true).await.unwrap();
-    let renewal = Renewal { session: eve.id, reign: Reign(0), next_seq: u64::MAX, open: vec![], warrants: Vec::new() };
+    let renewal = Renewal {
+        session: eve.id,
+        reign: Reign(0),
+        next_seq: u64::MAX,
+        open: vec![],
+        warrants: Vec::new(),
+        watched: Vec::new(),
+    };
     eve.ask(Request::Renew(renewal)).await.unwrap();
     while eve.ask(Request::Outcome { txn: eve.txn(0) }).await.is_ok() {
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -500,7 +510,7 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
 async fn a_lease_whose_recall_is_ignored_is_broken() {
     let namenodes =
         Namenodes::start(|config| (config.worker_lease_min, config.lease) = (config.lease, Duration::from_secs(1)));
-    let warrant = namenodes.start_job().await;
+    let warrant = namenodes.start_run().await;
     let (holder, writer) = (namenodes.worker(&warrant).await.unwrap(), namenodes.worker(&warrant).await.unwrap());
     let lease = holder.take_lease(holder.make_file(0o644).await).await.unwrap();
     writer.truncate(0).await.unwrap();

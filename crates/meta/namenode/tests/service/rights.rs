@@ -2,6 +2,7 @@
 
 use pactfs_types::Format;
 use pactfs_types::accounts::{self, AccountChange};
+use pactfs_types::coordinator::Outcome as TxnOutcome;
 use pactfs_types::delegation::JobSecret;
 use pactfs_types::op::Removal;
 
@@ -43,8 +44,12 @@ impl Session {
 impl Namenodes {
     /// Pins the input of a job of ada's, as its scheduler does.
     pub(super) async fn start_job(&self) -> Warrant {
-        let warrant = Warrant::new(7, ada(), JobSecret([7; 16]));
-        let pin = Op::PinInput { name: warrant.pin.clone(), user: "ada".into() };
+        self.start_job_as(7, ada()).await
+    }
+
+    async fn start_job_as(&self, job: u8, submitter: Identity) -> Warrant {
+        let warrant = Warrant::new(job, submitter, JobSecret([job; 16]));
+        let pin = Op::PinInput { name: warrant.pin.clone(), user: warrant.submitter.name.clone() };
         self.session(Role::Scheduler, "s").await.begin(0, vec![pin], true).await.unwrap();
         warrant
     }
@@ -145,11 +150,11 @@ async fn a_warrant_is_enough_for_a_tasks_commit_to_keep_what_it_removed_and_to_c
     task.begin(3, vec![Op::Stat { path: path(&format!("{kept}/map-0/f")), follow: false }], true).await.unwrap();
 }
 
-/// Its session outlasts its jobs, and a lease holds up the commits of others.
+/// Its session outlasts its work, and a lease holds up the commits of others.
 #[tokio::test]
 async fn a_worker_takes_a_lease_only_while_it_has_a_warrant() {
     let namenodes = Namenodes::start(|_| ());
-    let warrant = namenodes.start_job().await;
+    let warrant = namenodes.start_run().await;
     let task = namenodes.worker(&warrant).await.unwrap();
     let inode = task.make_file(0o644).await;
     task.ask(Request::TendLeases { kept: vec![], returned: vec![task.take_lease(inode).await.unwrap()] })
@@ -158,14 +163,16 @@ async fn a_worker_takes_a_lease_only_while_it_has_a_warrant() {
 
     let bare = Session { link: task.link.clone(), id: task.id, warrant: None };
     assert_eq!(bare.take_lease(inode).await, Err(ErrorKind::Denied));
-    let end = vec![Op::DeleteSnapshot { name: warrant.pin }];
+    let of_job = namenodes.worker(&namenodes.start_job_as(1, ada()).await).await.unwrap();
+    assert_eq!(of_job.take_lease(inode).await, Err(ErrorKind::Denied));
+    let end = vec![Op::Remove { path: warrant.run_folder().unwrap(), what: Removal::Tree }];
     namenodes.session(Role::Scheduler, "s").await.begin(0, end, true).await.unwrap();
     assert_eq!(task.take_lease(inode).await, Err(ErrorKind::Denied));
 }
 
 impl Namenodes {
     /// Makes the folder of a run of ada's, as its scheduler does.
-    async fn start_run(&self) -> Warrant {
+    pub(super) async fn start_run(&self) -> Warrant {
         let warrant = Warrant::for_run("7.0", ada(), JobSecret([7; 16]));
         let start = vec![folder(warrant.run_folder().unwrap().as_str(), 0o711)];
         self.session(Role::Scheduler, "s").await.begin(0, start, true).await.unwrap();
@@ -203,4 +210,63 @@ async fn a_commit_that_is_under_way_when_its_run_ends_is_refused() {
         holder.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     };
     assert_eq!(tokio::join!(ending, run.truncate(0)).1.unwrap_err(), ErrorKind::Denied);
+}
+
+impl Namenodes {
+    /// One session of a worker's, with the warrant of a job of ada's and with that of a job of bob's.
+    async fn shared_session(&self) -> [Session; 2] {
+        let for_ada = self.worker(&self.start_job().await).await.unwrap();
+        let bobs = self.start_job_as(8, Identity::new(Role::User, "bob")).await;
+        let for_bob = Session { link: for_ada.link.clone(), id: for_ada.id, warrant: Some(bobs.into()) };
+        [for_ada, for_bob]
+    }
+}
+
+impl Session {
+    async fn open(&self, seq: u64, step: Step) -> Start {
+        match self.begin(seq, step, false).await {
+            Ok(Executed::Open { grant, .. }) => Start::Granted(grant),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_transaction_of_a_shared_session_has_only_its_own_submitters_rights() {
+    let namenodes = Namenodes::start(|config| config.user_transactions_max = 2);
+    let [for_ada, for_bob] = namenodes.shared_session().await;
+    for_ada.begin(0, vec![folder("/adas", 0o700)], true).await.unwrap();
+    assert_eq!(for_bob.begin(1, vec![mkdir("/adas/bobs")], true).await.unwrap_err(), ErrorKind::Denied);
+    let begun_for_ada = for_ada.open(2, vec![]).await;
+    assert_eq!(
+        for_bob.execute(2, begun_for_ada, vec![mkdir("/adas/bobs")], true).await.unwrap_err(),
+        ErrorKind::Denied
+    );
+
+    // Limits, listings and aborts go by the submitter too.
+    for (session, seq) in [(&for_ada, 3), (&for_ada, 4), (&for_bob, 5)] {
+        session.open(seq, vec![]).await;
+    }
+    assert_eq!(for_ada.begin(6, vec![], false).await.unwrap_err(), ErrorKind::Unavailable);
+    let bob = namenodes.session(Role::User, "bob").await;
+    let Ok(Response::Transactions(seen)) = bob.ask(Request::Transactions).await else { panic!("no list") };
+    assert_eq!(Vec::from_iter(seen.iter().map(|it| (it.txn, &*it.user))), [(for_bob.txn(5), "bob")]);
+    assert_eq!(bob.ask(Request::Abort { txn: for_ada.txn(3) }).await.unwrap_err(), ErrorKind::Denied);
+    bob.ask(Request::Abort { txn: for_bob.txn(5) }).await.unwrap();
+}
+
+#[tokio::test]
+async fn taking_a_users_group_away_aborts_their_tasks_transactions_and_nobody_elses() {
+    let namenodes = Namenodes::start(|_| ());
+    let [for_ada, for_bob] = namenodes.shared_session().await;
+    let (adas, bobs) = (for_ada.open(0, vec![mkdir("/a")]).await, for_bob.open(1, vec![mkdir("/b")]).await);
+    let admin = namenodes.session(Role::Admin, "admin").await;
+    admin.ask(admit("ada", "staff")).await.unwrap();
+
+    let outcome = admin.ask(Request::Outcome { txn: for_ada.txn(0) }).await;
+    assert!(matches!(outcome, Ok(Response::Outcome(TxnOutcome::Aborted))), "{outcome:?}");
+    assert_eq!(for_ada.execute(0, adas, vec![], true).await.unwrap_err(), ErrorKind::Expired);
+    for_bob.execute(1, bobs, vec![], true).await.unwrap();
+    let regroup = AttributeChange { group: Some("staff".into()), ..Default::default() };
+    for_ada.begin(2, vec![mkdir("/a"), Op::SetAttributes { path: path("/a"), change: regroup }], true).await.unwrap();
 }

@@ -8,7 +8,7 @@ use pactfs_types::op::{
     self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, Revalidation, WriteAt,
 };
 use pactfs_types::open_files::FileVersion;
-use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result};
+use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result, TxnId};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
@@ -46,12 +46,32 @@ impl ExtentPage {
 }
 
 impl Transaction {
-    pub(super) fn write(&mut self, path: &FsPath, mut at: WriteAt, pieces: &[Piece]) -> Result<()> {
+    pub(super) fn write(&mut self, path: &FsPath, at: WriteAt, pieces: &[Piece]) -> Result<()> {
+        let file = self.open_to_write(path, pieces.len())?;
+        self.lay_pieces(file, path, at, pieces)
+    }
+
+    pub(super) fn write_scattered(&mut self, path: &FsPath, writes: &[(u64, Piece)]) -> Result<()> {
+        let file = self.open_to_write(path, writes.len())?;
+        writes.iter().try_for_each(|&(offset, piece)| self.lay_pieces(file, path, WriteAt::Offset(offset), &[piece]))
+    }
+
+    fn open_to_write(&mut self, path: &FsPath, pieces: usize) -> Result<InodeId> {
         let (file, inode) = self.open_file(path, WRITE)?;
-        self.spend(pieces.len())?;
-        if !pieces.is_empty() {
+        self.spend(pieces)?;
+        if pieces > 0 {
             self.disarm(file, inode);
         }
+        Ok(file)
+    }
+
+    /// For [`Located::is_writable`]. `path` has just been read, so this adds nothing to the read set.
+    fn is_writable(&mut self, path: &FsPath, file: InodeId, inode: &Inode) -> bool {
+        let is_query = self.id == TxnId::default();
+        !is_query && self.may(inode, WRITE) && self.held.guard(file).is_none() && self.open_file(path, WRITE).is_ok()
+    }
+
+    fn lay_pieces(&mut self, file: InodeId, path: &FsPath, mut at: WriteAt, pieces: &[Piece]) -> Result<()> {
         for piece in pieces.iter().filter(|piece| piece.bytes > 0) {
             if piece.offset.saturating_add(piece.bytes) > BLOCK_BYTES_MAX {
                 return Err(Error::invalid(format!("a write to {path} names bytes past the end of the largest block")));
@@ -184,34 +204,47 @@ impl Transaction {
         page.extents.into_iter().try_for_each(|extent| self.edit(file, FileEdit::Write(moved(extent)), to))
     }
 
-    /// A side read found all of the range in the snapshot's extents, so we need not look for them again. A client that
+    /// A side read found all of each range in the snapshot's extents, so we need not look for them again. A client that
     /// says so falsely only makes its own commit conflict.
-    pub(super) fn has_read(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<()> {
+    pub(super) fn has_read(&mut self, path: &FsPath, ranges: &[Range<u64>]) -> Result<()> {
         let (file, _) = self.open_file(path, READ)?;
-        let end = offset.checked_add(length).filter(|_| length <= SIDE_READ_BYTES_MAX);
-        let end = end.ok_or_else(|| Error::invalid(format!("no side read of {path} can have been so long")))?;
-        self.reads.range(file, offset..end, |part| part.end - part.start);
+        let is_short =
+            |range: &Range<u64>| range.end.checked_sub(range.start).is_some_and(|it| it <= SIDE_READ_BYTES_MAX);
+        if ranges.len() > PAGE_MAX as usize || !ranges.iter().all(is_short) {
+            return Err(Error::invalid(format!("no side reads of {path} can have been so long, or so many")));
+        }
+        self.spend(ranges.len())?;
+        ranges.iter().for_each(|range| self.reads.range(file, range.clone(), |part| part.end - part.start));
         Ok(())
     }
 
     pub(super) fn revalidate(&mut self, path: &FsPath, since: Position) -> Result<Revalidation> {
-        let ((inode, _), snapshot) = (self.open_file(path, READ)?, self.snapshot());
+        let ((inode, row), snapshot) = (self.open_file(path, READ)?, self.snapshot());
+        let is_writable = self.is_writable(path, inode, &row);
         self.spend(REVALIDATION_ROWS)?;
         let (after, overwritten) =
             self.overwrites.as_ref().map_or((snapshot, Vec::new()), |log| log.of(inode, since, snapshot));
-        Ok(Revalidation { inode, size: self.snapshot.view().size(inode), after, overwritten })
+        Ok(Revalidation { inode, size: self.snapshot.view().size(inode), after, overwritten, is_writable })
     }
 
     pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
-        let (file, _) = self.open_file(path, READ)?;
+        let (file, inode) = self.open_file(path, READ)?;
+        let is_writable = length <= SIDE_READ_BYTES_MAX && self.is_writable(path, file, &inode);
         self.check_kept(file, path)?;
         let (range, edits) = (offset..offset.saturating_add(length), self.held.version_at(path));
         let page = self.as_of(file, edits, |this| this.read_page(file, range));
         // To find the end of the file is to read what would follow it.
         let read = offset..page.end.saturating_add(page.end_of_file.into());
         let version = self.writes.contents.get(&file).map_or(ReadVersion::unedited(file), |it| it.version(file, read));
-        let mut located =
-            Located { end: page.end, end_of_file: page.end_of_file, extents: vec![], blocks: vec![], version };
+        let mut located = Located {
+            end: page.end,
+            end_of_file: page.end_of_file,
+            extents: vec![],
+            blocks: vec![],
+            version,
+            is_writable,
+            holders: vec![],
+        };
         let mut indexes = FxHashMap::default();
         for FileExtent { offset, bytes, block, block_offset } in page.extents {
             let index = *indexes.entry(block).or_insert(located.blocks.len());

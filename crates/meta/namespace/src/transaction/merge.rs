@@ -25,7 +25,10 @@ use crate::rows::{DirEntry, Inode};
 
 /// Whether `op` gives the same answer for a file that we have made as for a rival's that we may write.
 pub(super) fn is_blind(op: &Op) -> bool {
-    matches!(op, Op::Create { if_exists: IfExists::Keep, mode: None, .. } | Op::Write { .. })
+    matches!(
+        op,
+        Op::Create { if_exists: IfExists::Keep, mode: None, .. } | Op::Write { .. } | Op::WriteScattered { .. }
+    )
 }
 
 /// The folders that `mkdir -p` has made, and that could as well have been there.

@@ -145,13 +145,12 @@ impl Transaction {
             Op::DescribeRows => return self.used_rows().map(|rows| Answer::Rows(rows.map(Box::new))),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
-            Op::HasRead { path, offset, length } => {
-                return self.has_read(path, *offset, *length).map(|()| Answer::Done);
-            }
+            Op::HasRead { path, ranges } => return self.has_read(path, ranges).map(|()| Answer::Done),
 
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
             Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,
             Op::Write { path, at, pieces } => self.write(path, *at, pieces)?,
+            Op::WriteScattered { path, writes } => self.write_scattered(path, writes)?,
             Op::Truncate { path, size } => self.edit_at(path, FileEdit::Truncate(*size))?,
             Op::Extend { path, size } => self.edit_at(path, FileEdit::Extend(*size))?,
             Op::PunchHole { path, range } => {

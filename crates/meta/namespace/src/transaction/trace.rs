@@ -131,7 +131,13 @@ impl Trace {
             // What the client then reads from its cache reaches no namenode until it commits.
             (Op::Revalidate { .. }, _) => self.note_read(op, false),
             (Op::ExpectLastLink { .. } | Op::KeepRemoved { .. }, _) | (_, Ok(OpEffect::Nothing)) => {}
-            (Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. }, _)
+            (
+                Op::Write { path, .. }
+                | Op::WriteScattered { path, .. }
+                | Op::Extend { path, .. }
+                | Op::PunchHole { path, .. },
+                _,
+            )
             | (Op::Create { path, .. }, Ok(OpEffect::Changed)) => self.note_write(path),
             (_, Ok(_)) => self.note_change(self.describe(op)),
         }
@@ -199,7 +205,10 @@ impl Trace {
             }
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
-            Op::Write { path, .. } | Op::Extend { path, .. } | Op::PunchHole { path, .. } => on(Action::Write, path),
+            Op::Write { path, .. }
+            | Op::WriteScattered { path, .. }
+            | Op::Extend { path, .. }
+            | Op::PunchHole { path, .. } => on(Action::Write, path),
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),
             Op::Rename { from, to, .. } => between(Action::Rename, from, to),
             Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } => between(Action::Copy, from, to),

@@ -1,11 +1,11 @@
 //! Whatever a transaction is told of a file, its commit validates, and nothing that it did not ask for.
 
 use pactfs_namespace::Transaction;
-use pactfs_types::op::{Answer, Detail, Fields, Op, Stat};
-use pactfs_types::{ErrorKind, Format, Read};
+use pactfs_types::ErrorKind;
+use pactfs_types::op::{Answer, Op, Stat};
 use rand::prelude::*;
 
-use crate::harness::{Action, Filesystem};
+use crate::harness::Filesystem;
 use crate::links::{file_paths, random_change};
 use crate::script::{Script, check, parse};
 
@@ -73,16 +73,6 @@ fn whoever_is_told_what_cannot_be_validated_cannot_write() {
     check(
         "a folder-quotas \n a create /f => invalid \n a commit \n b create /f \n b folder-quotas \n b commit => invalid",
     );
-}
-
-#[test]
-fn an_older_peer_is_sent_what_it_knows() {
-    let op = |text| if let Action::Op(op) = parse(text).remove(0) { op } else { unreachable!() };
-    let sent = |format: Format, op: &Op| format.decode::<Op>(&format.encode(op)).unwrap();
-    assert_eq!(sent(Format(4), &op("size /f")), op("stat /f"));
-    assert!(matches!(sent(Format(4), &op("sizes /")), Op::List { detail: Detail::Stats, .. }));
-    assert!(matches!(sent(Format(5), &op("size /f")), Op::StatFields { fields: Fields::Basic, .. }));
-    assert_eq!(Format(4).encode(&Read::Version), Format(4).encode(&Read::Bytes));
 }
 
 /// Without what depends on the time, or on the id of the transaction that asks.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use pactfs_net::backoff;
-use pactfs_types::coordinator::{Outcome, Request};
+use pactfs_types::coordinator::{Outcome, Request, Watch};
 use pactfs_types::op::{Step, StepResult};
 use pactfs_types::{Error, ErrorKind, Result};
 
 use super::Driver;
+use super::coalescing::coalesce;
 use super::{LAST_ABORT_TIME, QueuedSteps, SHARED_OPS_MAX, State, TxnPhase};
 use crate::link::errors::unexpected;
 use crate::txn::request_log::{ExecuteFailure, ExecuteReply, LoggedRequest, RequestLog};
@@ -73,7 +74,13 @@ impl Driver {
         entry: LoggedRequest,
         commit: bool,
     ) -> Result<ExecuteReply, ExecuteFailure> {
-        let reply = log.execute(&self.cluster, self.warrant.as_ref(), entry, commit).await;
+        let (asked_at, copies, tickets) = (self.cluster.host.now(), self.blocks.layout.copies, &self.blocks.tickets);
+        let will_store = self.state.lock().watch == Some(Watch::WillWrite) || !self.blocks.is_empty();
+        let wanted = (will_store && !commit).then(|| tickets.wanted_in_advance(copies)).flatten();
+        let reply = log.execute(&self.cluster, self.warrant.as_ref(), entry, commit, wanted).await;
+        if let Ok(ExecuteReply::Open(_, given)) = &reply {
+            tickets.keep(asked_at, copies, given);
+        }
         self.state.lock().grant = log.grant().cloned();
         reply
     }
@@ -82,7 +89,7 @@ impl Driver {
         let counts: Vec<usize> = callers.iter().map(|caller| caller.steps.len()).collect();
         let steps = callers.iter_mut().flat_map(|caller| caller.steps.drain(..)).collect();
         let failure = match self.execute(log, LoggedRequest { steps, receipts: Vec::new() }, false).await {
-            Ok(ExecuteReply::Open(results)) => {
+            Ok(ExecuteReply::Open(results, _)) => {
                 let mut results = results.into_iter();
                 let shares: Vec<Vec<_>> = counts.iter().map(|&count| results.by_ref().take(count).collect()).collect();
                 match callers.iter().zip(&shares).find_map(|(caller, share)| caller.fatal_error(share)) {
@@ -123,7 +130,7 @@ impl Driver {
                     self.state.lock().last_answers = results.and_then(|mut results| results.pop()?.ok());
                     return Ok(());
                 }
-                ExecuteReply::Open(_) | ExecuteReply::Unanswered(_) => {
+                ExecuteReply::Open(..) | ExecuteReply::Unanswered(_) => {
                     return Err(ExecuteFailure::GaveUp(unexpected()));
                 }
                 ExecuteReply::NeedCopies(_) if patience.is_zero() => {
@@ -166,7 +173,7 @@ impl State {
         if self.queue.iter().all(|caller| caller.answer.is_none())
             && let Some(last) = self.last_step.take()
         {
-            let unsent = self.queue.drain(..).flat_map(|caller| caller.steps);
+            let unsent = coalesce(self.queue.drain(..)).into_iter().flat_map(|caller| caller.steps);
             return Some(NextRequest::Commit(unsent.chain((!last.is_empty()).then_some(last)).collect()));
         }
         if self.queue.is_empty() {
@@ -178,7 +185,7 @@ impl State {
             ops <= SHARED_OPS_MAX
         });
         let count = sharing.count().max(1);
-        Some(NextRequest::Run(self.queue.drain(..count).collect()))
+        Some(NextRequest::Run(coalesce(self.queue.drain(..count))))
     }
 }
 

@@ -77,7 +77,7 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
     for txn in (0..1000).map(|seq| TxnId { session, seq }) {
         prepared.push((txn, eve.store(&eve.ticket(txn).await, b"x").await));
         // This keeps her session.
-        eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+        eve.ask(bare_renewal(session, vec![])).await.unwrap();
     }
     let pieces = vec![Piece { block_index: 0, offset: 0, bytes: 64 << 20 }; 32];
     let overwrite = Op::Write { path: path("/f"), at: WriteAt::Offset(0), pieces };
@@ -119,7 +119,7 @@ async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue(
         let Ok(Executed::NeedCopies { grant, .. }) = answer else { panic!("{answer:?}") };
         grants.push(grant);
         // This keeps her session.
-        eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+        eve.ask(bare_renewal(session, vec![])).await.unwrap();
     }
     // One that has waited 2 s behind the others is put off, and is sent again as a client would send it.
     let repeat = async |execute: Execute| loop {
@@ -142,7 +142,7 @@ async fn repeats_of_commits_that_lack_receipts_do_not_fill_the_sequencers_queue(
     let repeating = async {
         while let Some(answer) = repeats.next().await {
             assert!(matches!(answer, Ok(Response::Executed(Executed::NeedCopies { .. }))), "{answer:?}");
-            eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+            eve.ask(bare_renewal(session, vec![])).await.unwrap();
         }
     };
     tokio::select! {

@@ -42,7 +42,10 @@ async fn others_commits_pass_a_users_questions_about_long_transactions() {
     };
     write(0..PIECES).await;
     let session = eve.open_session().await;
-    let read = |offset| Op::HasRead { path: path("/f"), offset, length: SIDE_READ_BYTES_MAX };
+    let read = |offset| Op::HasRead {
+        path: path("/f"),
+        ranges: std::iter::once(offset..offset + SIDE_READ_BYTES_MAX).collect(),
+    };
     for seq in 0..OPEN {
         let all = (0..PIECES * GAP).step_by(SIDE_READ_BYTES_MAX as usize).map(read);
         run(&eve, TxnId { session, seq }, vec![all.collect()]).await.remove(0).unwrap();
@@ -51,7 +54,7 @@ async fn others_commits_pass_a_users_questions_about_long_transactions() {
 
     let confirmed = async || {
         // This keeps her session.
-        eve.ask(Request::CheckReads { session, watched: vec![] }).await.unwrap();
+        eve.ask(bare_renewal(session, vec![])).await.unwrap();
         let Ok(Response::Status(status)) = ada.ask(Request::Status).await else { panic!("no status") };
         status.commits.expect("it is still the coordinator").conflicts
     };
@@ -63,12 +66,8 @@ async fn others_commits_pass_a_users_questions_about_long_transactions() {
         ada.commit(ada.begin().await, mkdir, vec![]).await.unwrap();
         confirmed().await
     };
-    let question = Request::CheckReads { session, watched: (0..OPEN).map(|seq| (seq, Watch::WillWrite)).collect() };
-    let passed = tokio::select! {
-        biased;
-        passed = adas => passed,
-        _ = eve.coordinator.call(&question, 5 * LONG) => OPEN,
-    };
+    eve.ask(bare_renewal(session, (0..OPEN).map(|seq| (seq, Watch::WillWrite)).collect())).await.unwrap();
+    let passed = adas.await;
     assert!(passed < OPEN, "ada has waited for all of them");
 }
 
@@ -146,7 +145,8 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
     let (ada, eve) = (target.peer(Role::User, "ada"), target.peer(Role::User, "eve"));
     let addr = target.cluster.node(&target.coordinator).unwrap().addr;
     let (session, txn) = (SessionId(1), TxnId { session: SessionId(1), seq: 0 });
-    let renewal = Renewal { session, reign: Reign(0), next_seq: 0, open: vec![], warrants: Vec::new() };
+    let renewal =
+        Renewal { session, reign: Reign(0), next_seq: 0, open: vec![], warrants: Vec::new(), watched: Vec::new() };
     let execute = first_request(txn, vec![]);
     let allocate = Request::Allocate {
         txn,

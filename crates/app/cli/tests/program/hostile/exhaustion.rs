@@ -167,6 +167,7 @@ async fn requests_that_wait_count_for_what_they_take() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        tickets: None,
         warrant: None,
     };
     let head = wire::encode(&Request::Execute(commit));

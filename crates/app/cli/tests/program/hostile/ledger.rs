@@ -18,6 +18,7 @@ fn renewal(session: SessionId, next_seq: u64, open: impl Iterator<Item = u64>) -
         next_seq,
         open: open.map(|seq| (seq, Held::Nothing)).collect(),
         warrants: Vec::new(),
+        watched: Vec::new(),
     })
 }
 

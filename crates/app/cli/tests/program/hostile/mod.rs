@@ -36,6 +36,12 @@ use crate::support::{Cluster, small};
 const LONG: Duration = Duration::from_secs(120);
 
 /// The request that begins a transaction, and leaves it open.
+/// A renewal that ends none of the session's transactions.
+fn bare_renewal(session: SessionId, watched: Vec<(u64, pactfs_types::coordinator::Watch)>) -> Request {
+    let (reign, open, warrants) = Default::default();
+    Request::Renew(pactfs_types::coordinator::Renewal { session, reign, next_seq: 0, open, warrants, watched })
+}
+
 fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
     let (start, receipts) = (Start::Fresh, vec![]);
     Execute {
@@ -47,6 +53,7 @@ fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
         commit: false,
         waits_for_room: false,
         replayed: Vec::new(),
+        tickets: None,
         warrant: None,
     }
 }

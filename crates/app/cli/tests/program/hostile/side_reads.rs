@@ -14,9 +14,19 @@ impl Peer<'_> {
         let txn = self.begin().await;
         let execute = first_request(txn, steps);
         let answer = self.ask(Request::Execute(execute)).await;
-        let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
+        let Ok(Response::Executed(Executed::Open { grant, mut results, .. })) = answer else { panic!("{answer:?}") };
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
-        (SideRead { grant, ticket: located.blocks[0].tickets[0].clone(), path, offset, length, warrant: None }, located)
+        (
+            SideRead {
+                grant: Some(grant),
+                ticket: located.blocks[0].tickets[0].clone(),
+                path,
+                offset,
+                length,
+                warrant: None,
+            },
+            located,
+        )
     }
 
     /// Asks until the other member has caught up far enough to give an answer that is `wanted`.
@@ -59,7 +69,7 @@ async fn it_tells_only_what_the_snapshot_proves_and_only_while_the_transaction_i
         assert!(matches!(answer, Ok(Response::Located(None))), "{file} at {offset}: {answer:?}");
     }
 
-    eve.ask(Request::Abort { txn: later.grant.claim.txn }).await.unwrap();
+    eve.ask(Request::Abort { txn: later.grant.as_ref().unwrap().claim.txn }).await.unwrap();
     eve.side_read_until(&later, Option::is_none).await;
 }
 
@@ -86,7 +96,7 @@ async fn it_takes_no_forged_or_stolen_grant_or_ticket() {
         |read, admins| *read = admins,
         |read, admins| read.grant = admins.grant,
         |read, admins| read.ticket = admins.ticket,
-        |read, _| read.grant.claim.snapshot.0 -= 1,
+        |read, _| read.grant.as_mut().unwrap().claim.snapshot.0 -= 1,
         |read, _| read.ticket.claim.validity.issued_ms += 1,
     ];
     for forge in forgeries {

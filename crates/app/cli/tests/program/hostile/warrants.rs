@@ -104,17 +104,24 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
                 warrant,
                 waits_for_room: false,
                 replayed: Vec::new(),
+                tickets: None,
             }))
             .await
     };
     assert_denied(execute(0, Start::Fresh, 0, None).await);
     let answer = execute(1, Start::Fresh, 0, Some(&warrant)).await;
-    let Ok(Response::Executed(Executed::Open { grant, mut results })) = answer else { panic!("{answer:?}") };
+    let Ok(Response::Executed(Executed::Open { grant, mut results, .. })) = answer else { panic!("{answer:?}") };
     let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
     let (ticket, shown) = (located.blocks[0].tickets[0].clone(), Some(warrant.clone()));
-    let read = SideRead { grant: grant.clone(), ticket, path: path("/ada"), offset: 0, length: 4, warrant: shown };
+    let read =
+        SideRead { grant: Some(grant.clone()), ticket, path: path("/ada"), offset: 0, length: 4, warrant: shown };
     let side_read = async || thief.ask(Request::SideRead(Box::new(read.clone()))).await;
     assert!(matches!(side_read().await, Ok(Response::Located(Some(_)))));
+    let read_pinned = async |file| {
+        let read = SideRead { grant: None, path: path(file), ..read.clone() };
+        matches!(thief.ask(Request::SideRead(Box::new(read))).await, Ok(Response::Located(Some(_))))
+    };
+    assert!(read_pinned("/ada").await && !read_pinned("/bob").await);
     let allocate = async |warrant: Option<&Warrant>| {
         let (txn, warrant) = (TxnId { session, seq: 3 }, warrant.cloned().map(Box::new));
         let (near, avoid) = Default::default();
@@ -127,16 +134,26 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     assert_denied(allocate(None).await);
     let open = vec![(2, Held::Nothing), (3, Held::Nothing)];
     thief
-        .ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 4, open, warrants: Vec::new() }))
+        .ask(Request::Renew(Renewal {
+            session,
+            reign: Default::default(),
+            next_seq: 4,
+            open,
+            warrants: Vec::new(),
+            watched: Vec::new(),
+        }))
         .await
         .unwrap();
     let outcome = thief.ask(Request::Outcome { txn: TxnId { session, seq: 3 } }).await;
     assert!(matches!(outcome, Ok(Response::Outcome(Outcome::Aborted))), "{outcome:?}");
-    assert!(matches!(side_read().await, Ok(Response::Located(None))));
+    assert!(matches!(side_read().await, Ok(Response::Located(None))) && !read_pinned("/ada").await);
     assert_denied(query(&warrant, "/ada").await);
     assert_denied(execute(1, Start::Granted(grant), 1, Some(&warrant)).await);
     let bobs = await_warrant(&scheduler).await;
-    assert_denied(execute(2, Start::Fresh, 0, Some(&bobs)).await);
+    // The session is shared by all jobs, and gives none of them the rights of another.
+    let answer = execute(4, Start::Fresh, 0, Some(&bobs)).await;
+    let Ok(Response::Executed(Executed::Open { mut results, .. })) = answer else { panic!("{answer:?}") };
+    assert_eq!(results.remove(0).unwrap_err().kind, ErrorKind::Denied);
 
     // With no scheduler to end the job, and with a new key for its user.
     query(&bobs, "/bob").await.unwrap();
@@ -157,7 +174,14 @@ async fn a_failover_does_not_let_a_worker_keep_the_transactions_of_an_ended_job(
     let renew = async |worker: &Peer<'_>, warranted: Vec<u64>| {
         let (open, warrants) = (vec![(0, Held::Nothing), (1, Held::Nothing)], vec![(warrant.clone(), warranted)]);
         worker
-            .ask(Request::Renew(Renewal { session, reign: Default::default(), next_seq: 2, open, warrants }))
+            .ask(Request::Renew(Renewal {
+                session,
+                reign: Default::default(),
+                next_seq: 2,
+                open,
+                warrants,
+                watched: Vec::new(),
+            }))
             .await
             .unwrap();
     };
