@@ -972,7 +972,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-insert-waits-for-its-own-notice](spark-insert-waits-for-its-own-notice.md) | Spark's insert of a new partition waited a minute for its own notice |
 | [spark-inserts-wait-for-each-other](spark-inserts-wait-for-each-other.md) | Two Spark drivers that have cached a table wait for each other (open) |
 | [spark-multi-insert-leaves-no-notice](spark-multi-insert-leaves-no-notice.md) | A Spark statement of several inserts left no notice |
-| [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age (open) |
+| [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age |
 | [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |
 | [spark-overwrite-drops-its-own-new-partition](spark-overwrite-drops-its-own-new-partition.md) | `saveAsTable` removed a partition that it had just written |
 | [spark-overwrite-of-a-linked-table-loses-a-partition](spark-overwrite-of-a-linked-table-loses-a-partition.md) | A Spark overwrite of a table at a link lost a partition |
@@ -1019,7 +1019,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [strangers-cancel-called-unknown](strangers-cancel-called-unknown.md) | Cancelling another's job could exit 3, though it was refused |
 | [submitted-jobs-use-up-reserve](submitted-jobs-use-up-reserve.md) | Jobs that had already been submitted could use up the namenodes' reserve |
 | [submitter-undoes-administrators-cancel](submitter-undoes-administrators-cancel.md) | A submitter could undo an administrator's cancellation while no scheduler ran |
-| [swapped-link-gives-estale-with-max-age](swapped-link-gives-estale-with-max-age.md) | With `--max-age`, a link that another client replaces gives `ESTALE` (open) |
+| [swapped-link-gives-estale-with-max-age](swapped-link-gives-estale-with-max-age.md) | With `--max-age`, a link that another client replaces gives `ESTALE` |
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
 | [tail-stops-for-good-after-two-mounts-append](tail-stops-for-good-after-two-mounts-append.md) | `tail -F` stopped for good after two mounts had appended |
 | [tar-of-data-stores-the-workers-path](tar-of-data-stores-the-workers-path.md) | `tar` of `data` stored links to a folder on the worker |

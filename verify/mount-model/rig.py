@@ -39,13 +39,15 @@ class Rig:
 
     def pactfs(self, *arguments: str) -> bytes:
         command = [str(self.program), "--cluster", "cluster/client.toml", *arguments]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=120).stdout
+        # The calls leave no folder alone for long, so namenodes must lease even what has just changed.
+        environment = {**os.environ, "PACTFS_LEASE_AFTER": "0s"}
+        return subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE, timeout=120).stdout
 
     @contextmanager
     def mounted(self, name: str) -> Iterator[None]:
         os.mkdir(name)
-        # Without a maximum age of 0 the kernel keeps a folder's name for 100 ms, which the model does not allow for.
-        flags = ["--cluster", "cluster/client.toml", "--max-age", "0s"]
+        # Otherwise the kernel keeps a folder's name for 100 ms, which the model does not allow for.
+        flags = ["--cluster", "cluster/client.toml", "--strict-paths"]
         if self.user != "root":
             self.pactfs("node", "add", "--dir", "cluster", "mount", f"login-{name}")
             flags = ["--cluster", f"cluster/nodes/login-{name}.toml", "--all-users"]

@@ -246,7 +246,7 @@ def test_dropping_the_old_table_spares_a_partition_of_the_new_one(spark, table):
 
 @one_catalog
 def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluster, table):
-    with cluster.another_mount("--max-age", "1min") as files:
+    with cluster.another_mount() as files:
         for count in range(1, 6):
             spark.range(1).write.parquet(f"file://{files}/{table.name}", "append")
             assert spark.read.parquet(f"file://{files}/{table.name}").count() == count
@@ -256,7 +256,7 @@ def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluste
 
 @one_catalog
 def test_such_a_mount_does_not_keep_the_notice_of_new_partitions(spark, cluster, table):
-    with cluster.another_mount("--max-age", "10min") as files:
+    with cluster.another_mount() as files:
         folder = files / table.name
         folder.mkdir()
         spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{folder}'")
@@ -282,7 +282,7 @@ def test_an_overwrite_of_a_table_at_a_link_keeps_a_partition_that_is_placed_belo
 def test_a_query_does_not_wait_for_a_notice_that_only_its_mount_remembers(spark, cluster, table):
     spark.sql("select 1 as id, 1 as day").write.parquet(f"file://{table}", partitionBy="day")
     (table / "_ADDING_PARTITIONS-1").touch()
-    with cluster.another_mount("--max-age", "10min") as files:
+    with cluster.another_mount() as files:
         spark.sql(f"create table sales (id int, day int) using parquet partitioned by (day) location 'file://{files}/{table.name}'")
         spark.sql("repair table sales")
         cluster.run("ls", "-l", files, files / table.name)
@@ -450,14 +450,13 @@ def test_overwrites_of_one_statement_replace_only_their_own_partitions(spark):
 
 
 @one_catalog
-@pytest.mark.xfail(reason="spark-on-max-age-reads-half-a-commit", raises=AssertionError, strict=True)
 def test_a_mount_that_remembers_listings_shows_anothers_commit_whole(spark, cluster, table):
     def append(name):
         put = f"echo 7 | pactfs put - /{table.name}/day=$day/{name}.csv"
         cluster.run("pactfs", "run", "--", "sh", "-ec", f"for day in 1 2; do {put}; done")
 
     append("first")
-    with cluster.another_mount("--max-age", "10min") as files:
+    with cluster.another_mount() as files:
         spark.read.schema("id long").csv(f"file://{files}/{table.name}/day=1").count()
         append("second")
         assert spark.read.schema("id long").csv(f"file://{files}/{table.name}").count() in (2, 4)

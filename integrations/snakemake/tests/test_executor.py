@@ -543,7 +543,7 @@ def run_as(workflow, user, code=0):
 
 def test_a_mount_that_remembers_listings_shows_each_jobs_outputs(workflow):
     workflow.write('rule all:\n    input: "a.o", "b.o"\nrule make:\n    output: touch("{name}.o")\n    shell: "true"\n')
-    with workflow.cluster.another_mount("--max-age", "1min") as files:
+    with workflow.cluster.another_mount() as files:
         Workflow(workflow.cluster, files / workflow.folder.name).run()
     assert workflow.names() == ["a.o", "b.o"]
 

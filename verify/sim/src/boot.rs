@@ -139,7 +139,9 @@ impl World {
             }
             _ => {
                 let connect = || Client::new(host.clone(), network.clone(), &knobs.roster, knobs.options.clone());
-                if knobs.jobs.is_empty() {
+                if knobs.has_leases {
+                    crate::leases::read(self, &host, connect()).await;
+                } else if knobs.jobs.is_empty() {
                     transactions::run(self, &host, connect).await;
                 } else {
                     let jobs = JobClient::new(&host, &network, &knobs.roster, knobs.options.timeout);

@@ -42,9 +42,13 @@ pub struct Knobs {
     /// If there are any, clients submit them and do nothing else.
     pub jobs: Vec<JobPlan>,
     pub has_batch_scripts: bool,
+    /// Whether clients read from leased folders, and do nothing else.
+    pub has_leases: bool,
+    /// Each machine's clock runs at one of these, in thousandths of the true rate.
+    pub clock_rates: [u32; 5],
 }
 
-fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
+pub fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
     (0..count).map(move |number| format!("{prefix}{number}").parse().expect("it is a plain name"))
 }
 
@@ -85,6 +89,8 @@ impl Knobs {
             workers: Vec::new(),
             jobs: Vec::new(),
             has_batch_scripts: false,
+            has_leases: false,
+            clock_rates: [1000, 1000, 1000, 800, 1250],
         }
     }
 

@@ -15,6 +15,7 @@
 //! scripts/simulate 0 --seeds 10000 --fragments
 //! scripts/simulate 0 --seeds 10000 --batch
 //! scripts/simulate 0 --seeds 10000 --members
+//! scripts/simulate 0 --seeds 10000 --leases
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -29,6 +30,7 @@
 //! | `coding` | with `--coding` and `--fragments`: erasure coding, under the usual faults and under its own |
 //! | `batch_record` | with `--batch`: which runs of batch scripts began, and what they wrote |
 //! | `members` | with `--members`: adding and retiring namenodes, under the usual faults |
+//! | `leases` | with `--leases`: machines that answer from leased folders, and must never be stale |
 //! | `nemesis`, `wiretap` | faults, and aiming them |
 //! | `story`, `rollback`, `check` | what must hold, and by when |
 //!
@@ -45,6 +47,7 @@ mod dice;
 mod history;
 mod jobs;
 mod knobs;
+mod leases;
 mod machine;
 mod members;
 mod model;
@@ -125,6 +128,13 @@ pub fn run_batch(seed: u64) -> RunReport {
     });
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell_of_batch_scripts(world.clone()))
+}
+
+/// Judges that no answer from a leased folder is stale, or shows part of a transaction.
+pub fn run_leases(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| leases::adjust(knobs, &Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell_of_leases(world.clone()))
 }
 
 /// Strikes at any point of blocks that are sent while they fill.

@@ -64,6 +64,11 @@ struct Arguments {
     /// Add and retire namenodes meanwhile.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch"])]
     members: bool,
+    // Covers the caches of mounts; that gain has no figure. Off, since it needs clocks whose rates are close. Turn it on after a
+    // change to leases on folders, or to the rows that commits write. See journal/folder-leases.md.
+    /// Have clients answer from leased folders, while a writer changes those.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members"])]
+    leases: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -94,6 +99,7 @@ fn main() -> ExitCode {
         Arguments { coding: true, .. } => pactfs_sim::run_coding,
         Arguments { fragments: true, .. } => pactfs_sim::run_fragments,
         Arguments { batch: true, .. } => pactfs_sim::run_batch,
+        Arguments { leases: true, .. } => pactfs_sim::run_leases,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

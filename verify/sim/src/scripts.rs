@@ -7,6 +7,7 @@ pub(crate) mod failovers;
 mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
+mod leases;
 mod memory;
 mod preemption;
 pub(crate) mod repair;

@@ -118,6 +118,10 @@ pub async fn tell_of_batch_scripts(world: Arc<World>) -> StoryVerdict {
     tell_of_judges(world.clone(), users).await
 }
 
+pub async fn tell_of_leases(world: Arc<World>) -> StoryVerdict {
+    tell_of_judges(world.clone(), crate::leases::write(&world)).await
+}
+
 /// For `users` who judge for themselves what they see.
 async fn tell_of_judges<T>(world: Arc<World>, users: impl Future<Output = StoryVerdict<T>>) -> StoryVerdict {
     world.machines.iter().for_each(|machine| world.start(machine.name));

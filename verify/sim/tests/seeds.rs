@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use pactfs_sim::{
-    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_members, run_reads,
-    run_scattered, run_streams,
+    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_leases, run_members,
+    run_reads, run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -16,6 +16,7 @@ const MEMBER_SEEDS: u64 = 40;
 const CRAMPED_SEEDS: u64 = 60;
 const CODING_SEEDS: u64 = 80;
 const FRAGMENT_SEEDS: u64 = 120;
+const LEASE_SEEDS: u64 = 100;
 const STREAM_SEEDS: u64 = 150;
 
 #[test]
@@ -195,4 +196,18 @@ fn and_while_namenodes_are_added_and_retired() {
     });
     assert!(failures.is_empty(), "{failures:#?}");
     assert!(tally.contains_key("runs that replaced every namenode"), "{tally:#?}");
+}
+
+#[test]
+fn no_answer_from_a_leased_folder_is_stale_or_shows_part_of_a_transaction() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    run_all(run_leases, 0..LEASE_SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(8), |run| {
+        run.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in ["answers from memory", "files opened from memory", "generations"] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 1000), "too few {what}: {tally:#?}");
+    }
 }

@@ -108,6 +108,8 @@ pub struct Options {
     pub stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
+    /// The most memory for the small files that mounts open.
+    pub small_files_bytes_max: u32,
     /// How much more of a transaction's log travels with each request of a replay.
     pub replay_bytes_max: usize,
     /// Whether to compress what this client writes. It reads either kind.
@@ -149,6 +151,7 @@ impl Default for Options {
             stretch_parts: 16,
             stream_parts_max: 512,
             cache_bytes_max: 64 << 20,
+            small_files_bytes_max: 256 << 20,
             replay_bytes_max: 16 << 10,
             compress: true,
             // A commit would outlast namenodes that are full for a moment; that gain has no figure. Off, since on a

@@ -83,6 +83,7 @@ pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_CLUSTER_VARIABLE, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE,
     TRANSACTION_VARIABLE,
 };
+pub use data::folders::opening::CachedFile;
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;

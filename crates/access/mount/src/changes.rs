@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
 use pactfs_types::FsPath;
@@ -20,7 +20,7 @@ use crate::open_file::OpenFile;
 use crate::opener::Opening;
 use crate::removed;
 use crate::stats::{last_stat, stat_op};
-use crate::tenants::{Tenant, Tenants};
+use crate::tenants::Tenant;
 use crate::tree::{Tree, answers_of};
 use crate::writing::Edit;
 
@@ -52,14 +52,9 @@ impl Tree {
         if node.state.lock().stat.links == 0 {
             return Ok(self.shown(node));
         }
-        // Another tenant's right to it says nothing of this one's.
-        if matches!(self.tenants, Tenants::One(_)) && !self.trust_left(node).is_zero() {
-            return Ok(self.shown(node));
-        }
         let asked = self.asking();
         let stat = last_stat(self.ask_for_thread(tenant, node, thread, |path| vec![stat_op(path)]).await?)?;
         node.state.lock().learn(&stat, asked.tick);
-        self.trust(node, asked);
         Ok(self.with_naming_time(stat))
     }
 
@@ -72,11 +67,7 @@ impl Tree {
         let opener = {
             let state = node.state.lock();
             let is_ours = state.is_secured && state.refreshed.elapsed() < POLL_GAP;
-            if state.looked_up.elapsed() < STAT_AGE_MAX
-                || state.stat.links == 0
-                || is_ours
-                || state.trusted_until > Instant::now()
-            {
+            if state.looked_up.elapsed() < STAT_AGE_MAX || state.stat.links == 0 || is_ours {
                 return Ok(());
             }
             state.files.first().map(|file| file.grip.tenant.clone())
@@ -151,13 +142,6 @@ impl Tree {
             Err(FuseError(Errno::ENOENT)) => return Err(FuseError::STALE),
             ran => answers_of(ran?.1).and_then(last_stat),
         };
-        let may_shut_out = match self.tenants {
-            Tenants::One(_) => change.mode.is_some_and(|mode| mode & 0o500 != 0o500),
-            Tenants::All(_) => !sets_only_times,
-        };
-        if node.kind == Kind::Dir && may_shut_out {
-            self.forget_listings();
-        }
         if change.mtime_ns.is_some() {
             self.naming_times.lock().remove(&node.inode);
         }

@@ -307,8 +307,6 @@ impl Filesystem for Dispatch {
         opendir(ino: INodeNo, _: OpenFlags) [] (&call, ino) -> ReplyOpen, handle => reply.opened(handle, FopenFlags::empty());
         readdir(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)
             -> ReplyDirectory, () => reply.ok();
-        readdirplus(_: INodeNo, handle: FileHandle, offset: u64) [] (handle, offset, &mut reply)
-            -> ReplyDirectoryPlus, () => reply.ok();
         statfs(_: INodeNo) [] (&call) -> ReplyStatfs,
             it => reply.statfs(it.blocks, it.bfree, it.bavail, it.files, it.ffree, it.bsize, it.namelen, it.frsize);
     }

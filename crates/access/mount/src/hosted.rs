@@ -32,12 +32,10 @@ impl HostedMount {
         let (path, top) = (format!("/proc/self/fd/{}", top.as_raw_fd()), Arc::new(top));
         let door = Door::new(path.clone().into()).through(Arc::downgrade(&top));
         let _top = TopFolder(Some(top), Handle::current());
-        let (tree, known_device) = (
-            Arc::new(Tree::new(scope, door, Default::default()).await.map_err(io::Error::other)?),
-            Arc::new(OnceLock::new()),
-        );
+        let (tree, known_device) =
+            (Arc::new(Tree::new(scope, door, true).await.map_err(io::Error::other)?), Arc::new(OnceLock::new()));
         tree.site_links.is_also_at_site.store(true, Ordering::Relaxed);
-        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), None).hosted_for(account), known_device.clone());
+        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), true).hosted_for(account), known_device.clone());
         // The kernel's first request is waiting already, so this does not block.
         let session = Session::from_fd(kernel, device, SessionACL::All, Config::default())?;
         Ok(Self { served: Served::start(tree, session, &known_device, path.as_ref())?, _top })

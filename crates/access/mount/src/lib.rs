@@ -10,7 +10,7 @@
 //! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
-//! | `names`, `paths`, `changes`, `recall`, `listing_cache`, `site_links` | names, attributes, and what is remembered of them |
+//! | `names`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
@@ -40,7 +40,6 @@ mod janitor;
 mod kernel;
 mod layer;
 mod leases;
-mod listing_cache;
 mod listings;
 mod lock_table;
 mod lock_users;
@@ -59,7 +58,6 @@ mod paths;
 mod processes;
 mod read_ahead;
 mod reading;
-mod recall;
 mod reloading;
 mod removed;
 mod session;
@@ -86,6 +84,21 @@ pub use crate::isolation::{bind_mount, isolate_mounts};
 pub use crate::log_copies::LogCopy;
 pub use crate::logs::LOG_FLAGS;
 pub use crate::session::Mount;
+
+/// What an everyday mount may remember of names and stats.
+#[derive(Clone, Copy)]
+pub struct Caching {
+    /// Whether it answers from folders that it holds under leases.
+    pub leases: bool,
+    /// Whether the kernel may keep a folder's name for a moment.
+    pub folder_names: bool,
+}
+
+impl Default for Caching {
+    fn default() -> Self {
+        Self { leases: true, folder_names: true }
+    }
+}
 
 /// What a mount shows.
 pub enum Scope {

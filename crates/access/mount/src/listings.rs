@@ -47,7 +47,7 @@ impl Listings {
     pub async fn read(&self, tree: &Tree, handle: FileHandle, offset: u64) -> Result<OpenFolder> {
         let mut folder = self.0.lock().get(&handle).cloned().ok_or(FuseError(Errno::EBADF))?;
         if offset == 0 || folder.entries.is_none() {
-            folder.entries = Some(Arc::new(tree.recall_or_list(&folder.tenant, &folder.node).await?));
+            folder.entries = Some(Arc::new(tree.list(&folder.tenant, &folder.node).await?));
             folder.page = Default::default();
         }
         let (index, (before, page)) = ((offset as usize).saturating_sub(DOTS), &folder.page);

@@ -125,9 +125,8 @@ impl Tree {
             self.outwait(request, asked, obstacle?, process, waits).await?;
         };
         asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
-        if !self.max_age.is_zero() {
-            self.forget_listings();
-        }
+        // What its last holder has committed must show, whatever this machine's clock has done.
+        asked.file.grip.tenant.files.renew_leases_before_use();
         // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
         // it would have found out a moment earlier.
         if asked.file.has_missed_a_size() && !waits && asked.kind == LockKind::Flock {

@@ -20,8 +20,8 @@ impl Tree {
             return self.log_copies.note_opened(node.inode, flags.0);
         }
         self.log_copies.begin(node);
-        // On other mounts, a file can seem to have gone that has not.
-        if !self.is_transaction && self.max_age.is_zero() {
+        // In a transaction, a file can seem to have gone that has not.
+        if !self.is_transaction {
             node.state.lock().is_log = true;
         }
     }

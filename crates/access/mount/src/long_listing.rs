@@ -35,9 +35,4 @@ impl LongListing {
             None => Ok(Default::default()),
         }
     }
-
-    /// All of them, unless they are too many to hold.
-    pub fn whole(&self) -> Option<Vec<Arc<Vec<Entry>>>> {
-        if self.spool.is_long() { None } else { self.pages.iter().map(|(_, page)| page.load().ok()).collect() }
-    }
 }

@@ -1,4 +1,4 @@
-//! Names: looking them up, listing, making, moving and removing them. Each is one request.
+//! Names: looking them up, listing, making, moving and removing them. Each is one request at most.
 //!
 //! Nothing here reads a folder's listing unless a program does. That is why transactions that make different files in
 //! one folder do not conflict: a folder's stat holds nothing that they change, but for its time.
@@ -13,11 +13,9 @@ use pactfs_types::{FsPath, InodeId};
 use crate::attributes::now_ns;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
-use crate::listing_cache::Asked;
 use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node, join};
 use crate::paths::lock_paths;
-use crate::recall::Recalled;
 use crate::state::bare_stat;
 use crate::stats::STICKY_AND_OPEN;
 use crate::stats::{last_stat, planting_probes, shows_planting, stat_op};
@@ -44,18 +42,14 @@ impl Tree {
         let this_try = self.threads.begin_lookup(thread, &link.name);
         let reserves = this_try != Try::First && !self.is_transaction;
         if this_try == Try::First
-            && let Some(node) = self.recall_node(tenant, link).await?
+            && let Some(node) = self.folder_on_the_way(tenant, link).await?
         {
             return Ok(node);
-        }
-        if reserves && !self.max_age.is_zero() {
-            // What we remember of the name has just proved stale.
-            self.note_name(link, false);
         }
         let mut has_committed = false;
         for _ in 0..TRIES_MAX {
             let (found, stat) = self.stat_name(tenant, link, reserves.then_some(thread)).await?;
-            let asked @ Asked { tick: asked_at, .. } = found.asked;
+            let asked_at = found.asked.tick;
             // The open that follows cannot ask for another try, so its snapshot must have what this mount has written.
             if reserves && !std::mem::replace(&mut has_committed, true) && self.commit_appends(stat.inode, thread).await
             {
@@ -74,7 +68,6 @@ impl Tree {
             if reserves {
                 self.threads.reserve(thread, link.folder.number, Reservation { node: node.number, ..found });
             }
-            self.trust(&node, asked);
             return Ok(node);
         }
         Err(FuseError::STALE)
@@ -132,16 +125,13 @@ impl Tree {
         !versions.is_empty()
     }
 
-    /// As `look_up`, if a listing has the answer.
-    pub async fn recall_node(&self, tenant: &Tenant, link: &Link) -> Result<Option<Arc<Node>>> {
-        match self.recall_name(tenant, link).await {
-            Recalled::Missing => Err(FuseError(Errno::ENOENT)),
-            Recalled::Found(stat, asked) => {
-                let node = self.nodes.lock().remember(link, *stat, asked.tick);
-                Ok(node.inspect(|node| self.trust(node, asked)))
-            }
-            Recalled::Unknown => Ok(None),
-        }
+    /// As `look_up`, for a folder above one that is leased. Its times may be old, but the kernel asks again before it shows them.
+    async fn folder_on_the_way(&self, tenant: &Tenant, link: &Link) -> Result<Option<Arc<Node>>> {
+        let (Ok(path), asked_at) = (link.path(), self.tick()) else { return Ok(None) };
+        Ok(match tenant.files.cached_folder_on_the_way(&path).await? {
+            Some((above, stat)) if above == link.folder.inode => self.nodes.lock().remember(link, stat, asked_at),
+            _ => None,
+        })
     }
 
     /// The kernel opens FIFOs and sockets without asking us. So a tenant who may not use one is given a file in its place,
@@ -184,7 +174,6 @@ impl Tree {
                 .collect()
         };
         let ran = self.run_at(&tenant.files, link, step).await;
-        self.note_name(link, false);
         let (stat, answers) = match ran? {
             (_, Answered::With(answers)) => (last_stat(answers.clone())?, Some(answers)),
             // It has committed, whatever has happened since.
@@ -202,11 +191,6 @@ impl Tree {
         let node = nodes.remember(link, stat.clone(), asked.tick);
         let node = node.or_else(|| nodes.at(link).inspect(|it| nodes.keep(it.number))).ok_or(FuseError::STALE)?;
         drop(nodes);
-        self.trust(&node, asked);
-        // Its listing must not let its maker do more than its mode does. A transaction must record each name that it misses.
-        if kind == Kind::Dir && mode & 0o500 == 0o500 && !self.is_transaction {
-            self.remember_entries(tenant, &node, asked, &[]);
-        }
         Ok(Made { node, stat, answers })
     }
 
@@ -218,9 +202,7 @@ impl Tree {
     }
 
     pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link, thread: u32) -> Result<()> {
-        if self.threads.end_path(thread).is_none() {
-            self.check_trusted_name(tenant, node).await?;
-        }
+        self.threads.end_path(thread);
         self.commit_for_new_name(tenant, node, thread).await?;
         let _paths = lock_paths(&[node, &link.folder], &[]).await;
         let mut targets = known_paths(node);
@@ -231,7 +213,6 @@ impl Tree {
             checks.push(Op::Expect { path: target.clone(), inode: node.inode });
             let ops = vec![Op::Link { target, path: path.clone() }, stat_op(&path)];
             let ran = run_checked(&tenant.files, checks, ops).await;
-            self.note_name(link, false);
             let stat = match ran {
                 Err(FuseError::STALE) => {
                     tenant.files.run(expect_folder(&link.folder)?).await.map_err(FuseError::of_known_file)?;
@@ -297,18 +278,7 @@ impl Tree {
         self.losses.note_refusal(lost, newest.ok(), thread, fault);
     }
 
-    /// With a maximum age a lookup may have asked nobody, and the cluster will not hear of the name that it went by.
-    async fn check_trusted_name(&self, tenant: &Tenant, node: &Node) -> Result<()> {
-        if self.max_age.is_zero() {
-            return Ok(());
-        }
-        let _paths = lock_paths(&[node], &[]).await;
-        let Ok(path) = node.path() else { return Ok(()) };
-        tenant.files.run(vec![Op::Expect { path, inode: node.inode }]).await.map(drop).map_err(FuseError::of_known_file)
-    }
-
     pub async fn read_link(&self, tenant: &Tenant, node: &Node) -> Result<String> {
-        self.check_trusted_name(tenant, node).await?;
         let target = node.state.lock().stat.target.clone().ok_or(FuseError(Errno::EINVAL))?;
         let target = self.site_links.shown(&tenant.files, target).await?;
         let Some(link) = node.names().into_iter().next() else { return Ok(target) };
@@ -325,7 +295,8 @@ impl Tree {
     }
 
     /// A whole folder, at one snapshot.
-    pub async fn list(&self, tenant: &Tenant, folder: &Node, detail: Detail) -> Result<LongListing> {
+    pub async fn list(&self, tenant: &Tenant, folder: &Node) -> Result<LongListing> {
+        let detail = Detail::Names;
         let list = |path: &FsPath| vec![Op::List { path: path.clone(), after: None, limit: PAGE_MAX, detail }];
         match self.ask(tenant, folder, list).await?.pop() {
             Some(Answer::Listing(page)) if !page.more => Ok(LongListing::of(page.entries)),
@@ -345,9 +316,7 @@ impl Tree {
         let remove = async |last_link_of: Option<InodeId>| {
             let (_paths, path) = (self.lock_name(link).await, link.path()?);
             let ops = expect_last_link(&path, last_link_of).into_iter().chain([Op::Remove { path, what }]).collect();
-            let ran = run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await;
-            self.note_name(link, ran.is_ok());
-            ran.map(drop)
+            run_checked(&tenant.files, expect_folder(&link.folder)?, ops).await.map(drop)
         };
         self.take_name(link, remove).await
     }
@@ -371,9 +340,7 @@ impl Tree {
             let checks = [expect_folder(&old.folder)?, expect_folder(&new.folder)?].concat();
             let first = expect_last_link(&new.path()?, last_link_of);
             let ops = first.into_iter().chain([Op::Rename { from: old.path()?, to: new.path()?, replace }]).collect();
-            let ran = run_checked(&tenant.files, checks, ops).await;
-            [old, new].into_iter().for_each(|link| self.note_name(link, false));
-            ran?;
+            run_checked(&tenant.files, checks, ops).await?;
             self.note_names_changed(&old.folder);
             if let Some(moved) = &moved {
                 let mut nodes = self.nodes.lock();

@@ -9,7 +9,6 @@
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -64,18 +63,6 @@ pub struct SharedInode {
     pub succession: tokio::sync::Mutex<()>,
     pub tenure: Mutex<Option<Tenure>>,
     pub locks: Locks,
-    names_changed_at: AtomicU64,
-}
-
-impl SharedInode {
-    /// The tick at which this mount last changed a name in this folder.
-    pub fn names_changed_at(&self) -> u64 {
-        self.names_changed_at.load(Ordering::SeqCst)
-    }
-
-    pub fn note_names_changed(&self, tick: u64) {
-        self.names_changed_at.fetch_max(tick, Ordering::SeqCst);
-    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -141,8 +128,6 @@ pub struct Nodes {
     /// What the kernel was last told of each name.
     by_name: FxHashMap<Name, INodeNo>,
     replaced: FxHashMap<Name, Instant>,
-    /// The tick of our last change to what lives on, and has no node any more.
-    forgotten_change_at: u64,
 }
 
 /// The same on every mount and at every time, as programs that remember inode numbers like it.
@@ -172,15 +157,6 @@ impl Nodes {
     /// A file has a node for each of its versions.
     pub fn of_inode(&self, inode: InodeId) -> Vec<Arc<Node>> {
         self.by_inode.get(&inode).cloned().unwrap_or_default()
-    }
-
-    /// Whether a stat that was asked for at that tick may lack a change of ours, or one that we have seen.
-    pub fn has_changed_since(&self, inode: InodeId, tick: u64) -> bool {
-        let has_changed = |node: &Arc<Node>| {
-            let state = node.state.lock();
-            state.changed_at.max(node.shared.names_changed_at()) > tick || (state.is_retired && state.asked_at > tick)
-        };
-        self.forgotten_change_at > tick || self.by_inode.get(&inode).into_iter().flatten().any(has_changed)
     }
 
     /// The node for a stat that was asked for at that tick. It counts as told to the kernel. `None` if we must ask again.
@@ -290,8 +266,6 @@ impl Nodes {
             return;
         }
         let (node, _) = known.remove();
-        let changed_at = Some(node.state.lock()).filter(|state| state.stat.links > 0).map_or(0, |it| it.changed_at);
-        self.forgotten_change_at = self.forgotten_change_at.max(changed_at);
         node.names().iter().for_each(|link| self.unindex(number, link));
         if let Entry::Occupied(mut others) = self.by_inode.entry(node.inode) {
             others.get_mut().retain(|other| other.number != number);

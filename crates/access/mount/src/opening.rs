@@ -19,7 +19,7 @@ use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
 use crate::processes::inspect;
-use crate::state::{Base, Verdict};
+use crate::state::Base;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
@@ -173,8 +173,8 @@ impl Tree {
         }
     }
 
-    /// The lookup found the node's version, so the call may have that even if it has been replaced since. But with a maximum
-    /// age a first lookup may have asked nobody, and is checked here. The base is good only if this `pins`.
+    /// The lookup found the node's version, so the call may have that even if it has been replaced since.
+    /// The base is good only if this `pins`.
     async fn open_version(
         &self,
         tenant: &Arc<Tenant>,
@@ -192,15 +192,12 @@ impl Tree {
             let base = self.base_from(files, &grip, last_stat(answers)?);
             Ok((grip, base))
         };
-        let (asked_at, checks_lookup) = (self.tick(), retry.is_none() && !self.max_age.is_zero());
+        let asked_at = self.tick();
         let (mut files, mut answered);
         let mut has_asked = false;
         loop {
             files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
-            answered = match checks_lookup {
-                true => self.run_by_name(&files, node, step).await,
-                false => self.run_on(&files, tenant, node, step).await,
-            };
+            answered = self.run_on(&files, tenant, node, step).await;
             // The session may have ended unnoticed, as it does when its user leaves a group.
             if !pins || std::mem::replace(&mut has_asked, true) || !files.has_lost_its_session().await {
                 break;
@@ -211,13 +208,12 @@ impl Tree {
             let state = &mut *node.state.lock();
             match &newest {
                 Ok((_, found)) => {
-                    if state.learn(&found.stat, asked_at) != Verdict::Current && checks_lookup {
-                        return Err(FuseError::STALE);
-                    } else if !pins || state.is_version_of(&found.stat) {
+                    state.learn(&found.stat, asked_at);
+                    if !pins || state.is_version_of(&found.stat) {
                         return newest;
                     }
                 }
-                Err(FuseError::STALE) if !checks_lookup => {}
+                Err(FuseError::STALE) => {}
                 Err(_) => return newest,
             }
             let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number && !self.is_transaction);

@@ -175,6 +175,12 @@ impl ReadAhead {
     }
 }
 
+/// As much of `range` as a file has that is `whole` in memory.
+pub fn cut_to(whole: &Bytes, range: &Range<u64>) -> Bytes {
+    let within = |offset: u64| offset.min(whole.len() as u64) as usize;
+    whole.slice(within(range.start)..within(range.end))
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicU64, Ordering};

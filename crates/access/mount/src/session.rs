@@ -19,13 +19,13 @@ use pactfs_client::Settler;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::sync::watch;
 
-use crate::Scope;
 use crate::dispatch::Dispatch;
 use crate::door::Door;
 use crate::fault::FuseError;
 use crate::janitor::Janitor;
 use crate::kernel::KernelRequests;
 use crate::tree::Tree;
+use crate::{Caching, Scope};
 
 const DEVICE: &str = "/dev/fuse";
 const KERNEL_READ_AHEAD_KIB: u32 = 1024;
@@ -51,13 +51,10 @@ pub struct Served {
 impl Mount {
     /// Serves `folder` on the caller's runtime, which must have several threads.
     pub async fn start(scope: Scope, folder: &Path) -> Result<Self> {
-        Self::start_trusting(scope, folder, None).await
+        Self::start_with(scope, folder, Caching::default()).await
     }
 
-    /// As `start`, but names and stats may lack others' commits of the last `max_age`. That bounds how long the kernel keeps a
-    /// folder's name too. A transaction has no use for it.
-    pub async fn start_trusting(scope: Scope, folder: &Path, max_age: Option<Duration>) -> Result<Self> {
-        let max_age = max_age.filter(|_| !matches!(scope, Scope::Transaction(_)));
+    pub async fn start_with(scope: Scope, folder: &Path, caching: Caching) -> Result<Self> {
         let mut config = Config::default();
         if let Scope::AllUsers(_) = scope {
             let advice = "leave out --all-users to mount for yourself";
@@ -65,11 +62,9 @@ impl Mount {
             config.acl = SessionACL::All;
         }
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
-        let (tree, device) = (
-            Arc::new(Tree::new(scope, Door::new(folder.clone()), max_age.unwrap_or_default()).await?),
-            Arc::new(OnceLock::new()),
-        );
-        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), max_age), device.clone());
+        let (tree, device) =
+            (Arc::new(Tree::new(scope, Door::new(folder.clone()), caching.leases).await?), Arc::new(OnceLock::new()));
+        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), caching.folder_names), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, config))?;
         let unmounter = session.unmount_callable();
         let mount = Self { served: Served::start(tree, session, &device, &folder)?, unmounter, _janitor: janitor };
@@ -107,7 +102,9 @@ impl Mount {
     pub async fn finish(self) -> Result<()> {
         if !self.served.tree.is_transaction {
             self.served.tree.forget_told_failures();
-            return self.served.finish().await;
+            let finished = self.served.finish().await;
+            self.served.tree.tenants.give_up_leases().await;
+            return finished;
         }
         self.served.finish().await.and_then(|()| self.served.check_no_trouble())
     }

@@ -78,8 +78,6 @@ pub struct State {
     pub refreshed: Instant,
     /// When a call by path last found it.
     pub looked_up: Instant,
-    /// Until when its name and stat may be given unasked.
-    pub trusted_until: Instant,
     /// What the node holds, but for its layers.
     pub version: FileVersion,
     /// What this mount's own commits have made of that, through any node.
@@ -167,7 +165,6 @@ impl State {
             changed_at: 0,
             refreshed: Instant::now(),
             looked_up: Instant::now(),
-            trusted_until: Instant::now(),
             lineage: VecDeque::new(),
             is_retired: false,
             is_diverged: false,

@@ -46,6 +46,7 @@ type KnownAccount = tokio::sync::Mutex<Option<(Arc<Tenant>, Instant)>>;
 pub struct AllUsers {
     /// Its key may act as any user.
     client: Client,
+    leases: bool,
     /// In order of number, with their names. They stay, since only the cluster's users get here.
     admitted: Mutex<Vec<(String, Arc<Tenant>)>>,
     admitting: tokio::sync::Mutex<()>,
@@ -59,15 +60,17 @@ pub struct AllUsers {
 }
 
 impl Tenants {
-    pub fn new(scope: Scope) -> Self {
+    /// With `leases`, their stats and listings come from the machine's cache where they can.
+    pub fn new(scope: Scope, leases: bool) -> Self {
         let one = |files, client| Self::One(Arc::new(Tenant { number: 0, files, client }));
         match scope {
-            Scope::Everyday(client) => one(client.files(), Some(client)),
+            Scope::Everyday(client) => one(files_of(&client, leases), Some(client)),
             Scope::Transaction(files) => one(files, None),
             Scope::AllUsers(client) => {
                 let (admitted, admitting, accounts, confirmed, unanswered_at, refused) = Default::default();
                 Self::All(Box::new(AllUsers {
                     client,
+                    leases,
                     admitted,
                     admitting,
                     accounts,
@@ -112,6 +115,14 @@ impl Tenants {
         checked.unwrap_or(Ok(()))
     }
 
+    /// So that no commit waits for this process once it has gone.
+    pub async fn give_up_leases(&self) {
+        match self {
+            Self::One(tenant) => tenant.files.give_up_leases().await,
+            Self::All(users) => users.client.give_up_leases().await,
+        }
+    }
+
     /// Ends the sessions that it has opened itself.
     pub async fn close(&self) {
         if let Self::All(users) = self {
@@ -153,8 +164,16 @@ impl AllUsers {
         let client = self.client.acting_as_beside(&name, first.as_ref().unwrap_or(&self.client));
         client.layout().await?;
         let mut admitted = self.admitted.lock();
-        let tenant = Arc::new(Tenant { number: admitted.len(), files: client.files(), client: Some(client) });
+        let tenant =
+            Arc::new(Tenant { number: admitted.len(), files: files_of(&client, self.leases), client: Some(client) });
         admitted.push((name, tenant.clone()));
         Ok(tenant)
     }
+}
+
+/// Whoever starts a mount, such as a batch script, may have been told of a commit just before.
+fn files_of(client: &Client, leases: bool) -> Files {
+    let files = if leases { client.with_leases() } else { client.files() };
+    files.renew_leases_before_use();
+    files
 }

@@ -15,13 +15,18 @@ use pactfs_types::FsPath;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::listing_cache::Asked;
-
 /// The next request never comes if the name has gone altogether, or the thread has.
 const NOTE_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// A path can end at a folder with no request to say so. This is well within the time for which its name is not kept.
 const STEP_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// When an answer was asked for.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub tick: u64,
+    pub time: Instant,
+}
 
 /// The snapshot at which a node was looked up.
 #[derive(Clone)]

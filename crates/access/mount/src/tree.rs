@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use pactfs_client::{Answered, Files, Options};
@@ -21,7 +21,6 @@ use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
 use crate::holding::Holding;
 use crate::layer::Buffers;
-use crate::listing_cache::ListingCache;
 use crate::log_copies::LogCopies;
 use crate::losses::Losses;
 use crate::nodes::{Link, Node, Nodes};
@@ -33,16 +32,13 @@ use crate::site_links::SiteLinks;
 use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
-use crate::threads::Threads;
+use crate::threads::{Asked, Threads};
 use crate::trouble::Trouble;
 
 pub struct Tree {
     pub tenants: Tenants,
     pub is_transaction: bool,
     pub timeout: Duration,
-    /// For how long names and stats are trusted.
-    pub max_age: Duration,
-    pub recall: Mutex<ListingCache>,
     pub nodes: Mutex<Nodes>,
     pub open_files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
     pub closed: Notify,
@@ -73,7 +69,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub async fn new(scope: Scope, door: Door, max_age: Duration) -> pactfs_types::Result<Self> {
+    pub async fn new(scope: Scope, door: Door, leases: bool) -> pactfs_types::Result<Self> {
         let (root, timeout) = match &scope {
             Scope::Everyday(client) => (client.stat(&FsPath::root()).await?, client.timeout()),
             Scope::Transaction(files) => (files.stat(&FsPath::root()).await?, Options::default().timeout),
@@ -82,10 +78,8 @@ impl Tree {
         };
         Ok(Self {
             is_transaction: matches!(scope, Scope::Transaction(_)),
-            tenants: Tenants::new(scope),
+            tenants: Tenants::new(scope, leases),
             timeout,
-            max_age,
-            recall: Mutex::default(),
             nodes: Mutex::new(Nodes::new(root)),
             open_files: Mutex::default(),
             closed: Notify::new(),
@@ -115,6 +109,10 @@ impl Tree {
     /// A count that orders this mount's events.
     pub fn tick(&self) -> u64 {
         self.ticks.fetch_add(1, Ordering::SeqCst)
+    }
+
+    pub fn asking(&self) -> Asked {
+        Asked { tick: self.tick(), time: Instant::now() }
     }
 
     /// Requests that only read a snapshot never come here, so this refuses every change to one.

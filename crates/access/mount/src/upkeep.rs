@@ -19,9 +19,6 @@ impl Tree {
             tokio::time::sleep(UPKEEP_GAP).await;
             let this = this.upgrade()?;
             this.threads.forget_old();
-            if !this.is_transaction {
-                this.forget_old_listings();
-            }
             this.nodes.lock().forget_old_replacements();
             for node in this.active_nodes() {
                 let (is_old, is_waiting) = {
@@ -51,7 +48,6 @@ impl Tree {
         };
         join_all(self.active_nodes().into_iter().map(settle)).await;
         self.lower_guards().await;
-        self.forget_listings();
     }
 
     /// The files that may be mapped for writing.

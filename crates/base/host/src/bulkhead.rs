@@ -49,6 +49,10 @@ impl Runtime for Walled {
         self.outer.wall_clock()
     }
 
+    fn boot_clock(&self) -> Duration {
+        self.outer.boot_clock()
+    }
+
     fn cpu_time(&self) -> Duration {
         self.outer.cpu_time()
     }

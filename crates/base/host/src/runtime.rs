@@ -40,6 +40,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn now(&self) -> Instant;
     /// Time since 1970. It may jump either way, so nothing but advisory times and retention may rest on it.
     fn wall_clock(&self) -> Duration;
+    /// As `now`, but it also counts the time for which the machine was suspended. Leases on folders are timed by it.
+    fn boot_clock(&self) -> Duration {
+        self.now().0
+    }
     /// The processor time that this process has used, for those who watch it. A simulated one uses none.
     fn cpu_time(&self) -> Duration {
         Duration::ZERO
@@ -88,6 +92,16 @@ impl Host {
     /// See [`Runtime::wall_clock`].
     pub fn wall_clock(&self) -> Duration {
         self.0.wall_clock()
+    }
+
+    /// See [`Runtime::boot_clock`].
+    pub fn boot_clock(&self) -> Duration {
+        self.0.boot_clock()
+    }
+
+    /// See [`Runtime::last_held_up`].
+    pub fn last_held_up(&self) -> Option<Instant> {
+        self.0.last_held_up()
     }
 
     /// See [`Runtime::cpu_time`].

@@ -62,6 +62,10 @@ impl Runtime for Tokio {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    fn boot_clock(&self) -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is not negative")
+    }
+
     fn cpu_time(&self) -> Duration {
         rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }

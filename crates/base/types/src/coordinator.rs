@@ -138,6 +138,8 @@ pub enum Request {
     TendLeases { kept: Vec<FileLease>, returned: Vec<FileLease> },
     /// Answered by `InTheWay`.
     SetLocks(SetLocks),
+    /// Answered by `Folders`.
+    Folders(Box<crate::folder_leases::Request>),
 
     /// A scheduler has seen this worker's process end. Until each is next heard from, its sessions have only the usual lease.
     /// Answered by `Done`.
@@ -224,6 +226,7 @@ pub enum Response {
     Standings(Vec<Standing>),
     /// `None` if nothing was.
     InTheWay(Option<Lock>),
+    Folders(crate::folder_leases::Response),
 
     Accounts(accounts::Response),
     Revocations(Revocations),

@@ -126,6 +126,8 @@ pub enum CallKind {
     Step,
     Tickets,
     Commit,
+    /// Renews the machine's leases on folders, or listens for their recalls.
+    Lease,
     Other,
 }
 

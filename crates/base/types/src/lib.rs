@@ -18,6 +18,7 @@ pub mod delegation;
 mod error;
 pub mod figures;
 pub mod file_ranges;
+pub mod folder_leases;
 pub mod format;
 pub mod history;
 mod identity;

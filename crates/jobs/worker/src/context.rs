@@ -5,7 +5,7 @@ use std::os::unix::fs::chown;
 use std::path::Path;
 use std::sync::Arc;
 
-use pactfs_client::{Client, Commands, EarlierRound, Sharing, TrackedSnapshot, Transaction};
+use pactfs_client::{Client, Commands, EarlierRound, Files, Sharing, TrackedSnapshot, Transaction};
 use pactfs_host::{FRAME_BYTES_MAX, Host};
 use pactfs_job_api::job::{AttemptId, Job, Term};
 use pactfs_job_api::protocol::Order;
@@ -88,6 +88,8 @@ pub(crate) struct LocalJob {
     pub folder: OnceCell<Arc<JobFolder>>,
     pub earlier_rounds: OnceCell<Arc<[EarlierRound]>>,
     pub placement: OnceCell<Placement>,
+    /// Its snapshot, with the cache of names that its attempts' `data` share.
+    pub snapshot: Files,
 }
 
 /// What the scheduler says, for this executor and for those from before a restart.
@@ -213,7 +215,8 @@ impl LocalJob {
             Ok(record::decode_within::<Vec<_>>(&record, EARLIER_ROUNDS_VALUES_MAX)?.into())
         };
         let earlier = self.earlier_rounds.get_or_try_init(load).await?.clone();
-        Ok(TrackedSnapshot::new(&self.client, &self.job.pin, self.job.pinned_at.unwrap_or_default(), earlier))
+        let (pin, pinned_at) = (&self.job.pin, self.job.pinned_at.unwrap_or_default());
+        Ok(TrackedSnapshot::new(&self.client, pin, pinned_at, earlier).through(self.snapshot.clone()))
     }
 
     pub async fn bundle(&self) -> AttemptResult<Bundle> {

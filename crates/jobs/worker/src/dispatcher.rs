@@ -137,7 +137,9 @@ impl OrderDispatcher {
                     self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant());
                 self.context.shuffle_store.learn(&job, &client);
                 let (folder, earlier_rounds, placement) = (OnceCell::new(), OnceCell::new(), OnceCell::new());
-                self.jobs.insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds, placement }));
+                let snapshot = client.cached_at(&job.pin);
+                self.jobs
+                    .insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds, placement, snapshot }));
             }
             Order::Route(job, routes) => _ = self.routes.insert(job, routes),
             Order::Run(assignment) => {

@@ -38,6 +38,8 @@ pub struct Config {
     pub idle_before_eviction: Duration,
     /// The longest that a transaction which keeps losing may hold back its rivals' commits, and wait for that turn.
     pub turn_max: Duration,
+    /// A folder or a file is leased to caches only once it has not changed for this long.
+    pub lease_after: Duration,
     /// A batch takes no more changes once it has this many bytes.
     pub batch_bytes: usize,
     /// A batch leaves at once while fewer than this are in flight.
@@ -76,6 +78,7 @@ impl Config {
             transaction_memory_bytes: 8 << 30,
             idle_before_eviction: Duration::from_secs(20),
             turn_max: Duration::from_secs(2),
+            lease_after: Duration::from_secs(3),
             batch_bytes: 1 << 20,
             batches_in_flight_eager: 2,
             batch_changes: 32,

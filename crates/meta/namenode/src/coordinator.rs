@@ -24,6 +24,7 @@ use crate::disk_reserve::DiskReserve;
 use crate::exports::Exports;
 use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
+use crate::folder_leases::FolderLeases;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
 use crate::quotas::{Hoard, Overdrafts};
@@ -54,6 +55,7 @@ pub(crate) struct Coordinator {
     pub turns: Turns,
     pub file_leases: Arc<FileLeases>,
     pub file_locks: FileLocks,
+    pub folder_leases: Arc<FolderLeases>,
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,

@@ -15,6 +15,7 @@
 //! | `requests`, `upkeep`, `charging` | what a coordinator does when asked and unasked, and counting that against a user's allowance |
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
+//! | `folder_leases` | which machines cache which folders, and recalling those before a commit |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
 //! | `memory`, `silence` | what open transactions may hold, and who waits for it; how long a client has been silent |
 //! | `exports` | the checkpoints that are being read into backups |
@@ -38,6 +39,7 @@ mod elevator;
 mod exports;
 mod file_leases;
 mod file_locks;
+mod folder_leases;
 mod last_room;
 mod memory;
 mod namenode_channels;

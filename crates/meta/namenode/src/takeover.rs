@@ -20,6 +20,7 @@ use crate::coordinator::{Coordinator, reign_ms};
 use crate::disk_reserve::DiskReserve;
 use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
+use crate::folder_leases::FolderLeases;
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::revocations::StoredRevocations;
@@ -42,6 +43,7 @@ impl Coordinator {
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let store = &leadership.store()?;
         let inherited = store.applied();
+        let folder_leases = FolderLeases::inherit(host, ReadView::newest(store));
         let known = pactfs_net::formats::known();
         if let Some(Err(why)) = ReadView::newest(store).format_in_force().map(|it| known.check("the cluster", it)) {
             host.halt(&why);
@@ -134,6 +136,7 @@ impl Coordinator {
                 filesystem,
                 foreign_datanodes: Default::default(),
                 inheritance: Arc::downgrade(&inheritance),
+                folder_leases,
                 config,
                 leadership,
                 pipeline,

@@ -28,6 +28,8 @@ enum Own {
     Namenodes = 9,
     /// Since format 7.
     RetiredNamenode = 10,
+    /// Since format 8.
+    FolderLeasesOut = 11,
 }
 
 impl Own {
@@ -137,6 +139,10 @@ pub(crate) fn file_locks_key() -> Key {
 
 pub(crate) fn file_leases_key() -> Key {
     Own::FileLease.key()
+}
+
+pub(crate) fn folder_leases_key() -> Key {
+    Own::FolderLeasesOut.key()
 }
 
 pub(crate) fn served_time(view: ReadView) -> ServedTime {

@@ -28,7 +28,7 @@ use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
 use crate::sequencer::deferred_work::DeferredWork;
 use crate::sequencer::totals::Totalling;
 use crate::transaction::census::Census;
-use crate::transaction::{FileEdits, Merge, Patch, Touch, Transaction};
+use crate::transaction::{FileEdits, Merge, Patch, RowHash, Touch, Transaction};
 
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
@@ -67,6 +67,16 @@ impl Draft {
     /// `blocks` must include those that [`Transaction::blocks_named`] lists; the copies of any that turn out unused
     /// are doomed. The caller has checked their receipts, and that the transaction is open and has never committed.
     pub fn commit(&mut self, transaction: &Transaction, blocks: &[NewBlock]) -> Result<()> {
+        self.commit_unless(transaction, blocks, None::<fn(_) -> bool>)
+    }
+
+    /// As [`Self::commit`], but it fails as unavailable if `must_wait` says so of the rows that it would write.
+    pub fn commit_unless(
+        &mut self,
+        transaction: &Transaction,
+        blocks: &[NewBlock],
+        must_wait: Option<impl FnOnce(Vec<RowHash>) -> bool>,
+    ) -> Result<()> {
         let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
         self.check_last_links(transaction)?;
         let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
@@ -99,7 +109,13 @@ impl Draft {
             draft.turn_fates(transaction, keeps_tombstones);
             draft.apply(transaction, &merge, &files, &blocks);
             draft.total_within_quotas(&mut totals, transaction, &files)?;
-            if draft.bytes() <= bytes_max { Ok(()) } else { Err(Error::no_space(too_large(transaction.id()))) }
+            if draft.bytes() > bytes_max {
+                return Err(Error::no_space(too_large(transaction.id())));
+            }
+            match must_wait.is_some_and(|must_wait| must_wait(transaction.hashes_written(draft.written_by_change()))) {
+                true => Err(Error::unavailable("a folder that this changes is leased")),
+                false => Ok(()),
+            }
         });
         if applied.as_ref().is_err_and(Error::is_uncounted) {
             self.awaited_trees = self.left_uncounted(&totals, transaction.rows(&merge));

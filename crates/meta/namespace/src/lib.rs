@@ -55,5 +55,5 @@ pub use sequencer::garbage::Garbage;
 pub use sequencer::overwrites::Overwrites;
 pub use sequencer::{Draft, Sequencer, Thresholds};
 pub use shedding::Sheddable;
-pub use transaction::{Contested, NamedBlock, Trace, Transaction, answer_bytes};
+pub use transaction::{Contested, Coverage, NamedBlock, RowHash, Trace, Transaction, answer_bytes};
 pub use tree_walk::TreeWalk;

@@ -24,6 +24,7 @@ use crate::dice::Dice;
 use crate::history::History;
 use crate::jobs::JobRecord;
 use crate::knobs::Knobs;
+use crate::leases::LeaseRecord;
 use crate::machine::{Environment, Executor, Fabric, Fate, Image, Passage, Process, SimDisk};
 use crate::wiretap::Wiretap;
 
@@ -64,6 +65,7 @@ pub struct World {
     pub history: History,
     pub batch: Mutex<BatchRecord>,
     pub jobs: Mutex<JobRecord>,
+    pub leases: Mutex<LeaseRecord>,
     pub snapshots: Mutex<Snapshots>,
     /// Clients begin no transaction after this is set.
     pub is_winding_down: AtomicBool,
@@ -92,7 +94,7 @@ pub struct MachineState {
 
 impl Machine {
     fn new(name: NodeName, role: Role, knobs: &Knobs, dice: &Dice) -> Self {
-        let clock_rate = dice.pick(&[1000, 1000, 1000, 800, 1250]);
+        let clock_rate = dice.pick(&knobs.clock_rates);
         let environment = Environment { clock_rate, disk_micros: knobs.disk_micros.into(), ..Environment::default() };
         let disk = SimDisk::new(Image::default(), false);
         let state = Mutex::new(MachineState { process: None, disk, store: None, blocks: None });
@@ -155,6 +157,7 @@ impl World {
                 history: History::default(),
                 batch: Mutex::default(),
                 jobs: Mutex::default(),
+                leases: Mutex::default(),
                 snapshots: Mutex::default(),
                 is_winding_down: false.into(),
                 is_idle: false.into(),

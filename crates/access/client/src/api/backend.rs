@@ -13,6 +13,7 @@ use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result, TxnId};
 
 use super::transact::transact;
+use crate::data::folders::view::FolderView;
 use crate::data::own_blocks::{BlockNeed, StreamPlace};
 use crate::data::pending_step::PendingStep;
 use crate::data::range::{FileRange, Portion};
@@ -42,6 +43,8 @@ pub enum Power {
 pub struct Autocommit {
     pub login: Arc<Login>,
     pub at: Option<String>,
+    /// It answers what queries it can.
+    pub folders: Option<Arc<FolderView>>,
 }
 
 /// What is heard of a step that has succeeded.
@@ -71,7 +74,7 @@ impl Backend {
 
     pub async fn run_at_once(&self, step: Step) -> Result<Answered> {
         match self {
-            Self::Autocommit(Autocommit { login, at }) if !step.iter().all(Op::only_reads) => {
+            Self::Autocommit(Autocommit { login, at, .. }) if !step.iter().all(Op::only_reads) => {
                 let step = &step;
                 let commit = |txn: Arc<OwnedTxn>| async move {
                     txn.driver.commit(step.clone().into()).await?;
@@ -142,6 +145,10 @@ fn no_transaction() -> Error {
 }
 
 impl Autocommit {
+    pub fn new(login: Arc<Login>, at: Option<String>) -> Self {
+        Self { login, at, folders: None }
+    }
+
     pub async fn begin(&self) -> Result<Arc<OwnedTxn>> {
         OwnedTxn::begin(&self.login, self.at.clone(), None).await
     }
@@ -153,6 +160,11 @@ impl Autocommit {
 
     /// Runs steps that only read, with no session and no pin.
     pub async fn query(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
+        if let Some(folders) = &self.folders
+            && let Some(results) = folders.answer(&steps).await.map_err(|error| self.login.met(error))?
+        {
+            return Ok(results);
+        }
         let count = steps.len();
         let request = Request::Query { as_user: self.login.delegation.clone(), at: self.at.clone(), steps };
         match self.login.cluster.ask(&request).await.map_err(|error| self.login.met(error))? {

@@ -100,7 +100,7 @@ impl Client {
     }
 
     pub(super) fn of(login: Arc<Login>) -> Self {
-        Self { files: Files(Backend::Autocommit(Autocommit { login: login.clone(), at: None })), login }
+        Self { files: Files(Backend::Autocommit(Autocommit::new(login.clone(), None))), login }
     }
 
     /// Begins a transaction without a round trip: it takes its snapshot with its first request.

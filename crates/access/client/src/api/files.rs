@@ -50,8 +50,8 @@ impl Files {
     pub fn at(&self, snapshot: &str) -> Self {
         let at = Some(snapshot.to_owned());
         Self(match &self.0 {
-            Backend::Autocommit(autocommit) => Backend::Autocommit(Autocommit { login: autocommit.login.clone(), at }),
-            Backend::Owned(owner, _) => Backend::Autocommit(Autocommit { login: owner.login.clone(), at }),
+            Backend::Autocommit(autocommit) => Backend::Autocommit(Autocommit::new(autocommit.login.clone(), at)),
+            Backend::Owned(owner, _) => Backend::Autocommit(Autocommit::new(owner.login.clone(), at)),
             Backend::Joined(participant) => Backend::Joined(participant.at(snapshot)),
         })
     }
@@ -134,7 +134,7 @@ impl Files {
     /// Does [`Client::close`](crate::Client::close) if this is a client, and nothing for a transaction or a snapshot.
     /// Call it before a process exits.
     pub async fn close(&self) {
-        if let Backend::Autocommit(Autocommit { login, at: None }) = &self.0 {
+        if let Backend::Autocommit(Autocommit { login, at: None, .. }) = &self.0 {
             login.close().await;
         }
     }

@@ -5,6 +5,7 @@
 //! `tracked` is the snapshot that a task reads through `data`.
 
 pub mod backend;
+mod cached;
 pub mod change;
 pub mod client;
 pub mod diff;

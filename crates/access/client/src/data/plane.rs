@@ -11,6 +11,8 @@ use super::cache::Cache;
 use super::codec::Codec;
 use super::congestion::CongestionWindow;
 use super::crowds::Crowds;
+use super::folders::holder::FolderCache;
+use super::folders::small_files::SmallFiles;
 use super::gathering::StreamBudget;
 use super::runs::Runs;
 use super::side_reads::SideReader;
@@ -27,6 +29,8 @@ pub struct DataPlane {
     pub small_uploads: CongestionWindow,
     pub codec: Codec,
     pub cache: Cache,
+    pub leased_folders: Arc<FolderCache>,
+    pub small_files: SmallFiles,
     pub runs: Runs,
     pub crowds: Arc<Crowds>,
     pub side_reader: SideReader,
@@ -45,6 +49,8 @@ impl DataPlane {
             small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
+            leased_folders: FolderCache::new(cluster.clone()),
+            small_files: SmallFiles::new(options.small_files_bytes_max),
             runs: Runs::default(),
             stranded: StrandedReads::default(),
             crowds: Crowds::new(cluster.clone()),

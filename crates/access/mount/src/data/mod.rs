@@ -1,11 +1,11 @@
 //! `$PACTFS_DATA`: read-only views of pinned snapshots, which share the kernel's page cache by content.
 //!
 //! A worker has one such mount. Each attempt gets a [`SnapshotView`], a folder in its top that only the attempt's account may enter.
-//! Folders and links belong to one view. A file's node is shared by all views in which it has the same extents, and blocks
-//! never change: so its pages are fetched once and held once, across tasks, jobs and users. The kernel bounds that cache.
+//! Folders and links belong to one view. A file's node is shared by all views that have the same version of it, and that
+//! never changes: so its pages are fetched once and held once, across tasks, jobs and users. The kernel bounds that cache.
 //!
-//! A view is led to a shared node only after its own user has located all of the file, and so holds tickets for every byte
-//! that the node has. Bytes enter the cache only through the client, which checks their sums.
+//! A view is led to a shared node only after the coordinator has said that its own user may read that version. Bytes enter the
+//! cache only through the client, which checks their sums. A job's views share its names too, which come by the subtree.
 //!
 //! | module | owns |
 //! |---|---|

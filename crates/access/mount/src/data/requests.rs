@@ -102,10 +102,10 @@ async fn look_up(table: &Mutex<ViewNodes>, name: Name, thread: u32) -> Result<Fi
     let NodeBody::Folder(view, folder) = table.lock().body(name.folder)? else { return Err(FuseError(Errno::ENOTDIR)) };
     let path = join(&folder, &name.name)?;
     let found = view.find(&path).await?;
-    let pin = found.pin.clone();
+    let (pin, is_logged) = (found.pin.clone(), found.is_logged);
     let (attributes, body) = table.lock().remember(&view, path.clone(), found)?;
     if let NodeBody::File(file) = body {
-        file.note_lookup(&view, pin, &path, thread);
+        file.note_lookup(&view, pin, &path, is_logged, thread);
     }
     Ok(attributes)
 }
@@ -192,13 +192,13 @@ impl Filesystem for DataRequests {
     }
 
     fn open(&self, request: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        match self
-            .file(number)
-            .and_then(|file| file.open(request.uid().ok_or(FuseError(Errno::EACCES))?, request.pid()))
-        {
-            Ok(()) => reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH),
-            Err(fault) => reply.error(fault.into()),
-        }
+        let (file, account, thread) = (self.file(number), request.uid(), request.pid());
+        self.answer(async move {
+            match async { file?.open(account.ok_or(FuseError(Errno::EACCES))?, thread).await }.await {
+                Ok(()) => reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH),
+                Err(fault) => reply.error(fault.into()),
+            }
+        });
     }
 
     fn read(

@@ -17,16 +17,26 @@ use parking_lot::Mutex;
 
 use super::view::SnapshotView;
 use crate::fault::{FuseError, Result};
-use crate::read_ahead::{ReadAhead, ReadAheadBudget, ReadSource};
+use crate::read_ahead::{ReadAhead, ReadAheadBudget, ReadSource, cut_to};
 
 const THREADS_REMEMBERED_MAX: usize = 64;
+
+type Place = (Arc<SnapshotView>, Arc<str>, FsPath, bool);
 
 pub struct SharedFile {
     size: u64,
     is_readable: bool,
     names: Mutex<Vec<Name>>,
-    /// The handles that are open, and what has been fetched for them.
-    reading: Mutex<(usize, ReadAhead)>,
+    reading: Mutex<Reading>,
+}
+
+/// What has been fetched for the handles that are open.
+#[derive(Default)]
+struct Reading {
+    handles: usize,
+    /// All of a small file.
+    whole: Option<Bytes>,
+    read_ahead: ReadAhead,
 }
 
 /// Where a view has found the file.
@@ -37,6 +47,8 @@ struct Name {
     /// Those that have looked it up lately, and not opened it since.
     threads: VecDeque<u32>,
     opened: Option<Arc<PinnedFile>>,
+    /// Whether the audit log has heard that the view reads it.
+    is_logged: bool,
 }
 
 impl Name {
@@ -50,19 +62,31 @@ impl SharedFile {
         Self { size: stat.size, is_readable, names: Mutex::default(), reading: Mutex::default() }
     }
 
-    pub fn note_lookup(&self, view: &Arc<SnapshotView>, pin: Arc<str>, path: &FsPath, thread: u32) {
+    pub fn note_lookup(&self, view: &Arc<SnapshotView>, pin: Arc<str>, path: &FsPath, is_logged: bool, thread: u32) {
         let (mut names, view) = (self.names.lock(), Arc::downgrade(view));
         names.retain(|name| name.view().is_some());
         let place = names.iter().position(|name| name.view.ptr_eq(&view) && name.path == *path).unwrap_or_else(|| {
-            names.push(Name { view, pin, path: path.clone(), threads: VecDeque::new(), opened: None });
+            names.push(Name { view, pin, path: path.clone(), threads: VecDeque::new(), opened: None, is_logged });
             names.len() - 1
         });
         names[place].threads.truncate(THREADS_REMEMBERED_MAX - 1);
         names[place].threads.push_front(thread);
     }
 
-    /// If the thread came by no name, as through `/proc/self/fd`, this counts for every view of its account.
-    pub fn open(&self, account: u32, thread: u32) -> Result<()> {
+    pub async fn open(&self, account: u32, thread: u32) -> Result<()> {
+        let mut whole = None;
+        for (view, pin, path, is_logged) in self.note_open(account, thread)? {
+            whole = view.open(&pin, &path, is_logged).await?.or(whole);
+        }
+        let reading = &mut *self.reading.lock();
+        reading.handles += 1;
+        reading.whole = whole.or(reading.whole.take());
+        Ok(())
+    }
+
+    /// Says where the thread has found the file, and whether that has been logged. If it came by no name, as through
+    /// `/proc/self/fd`, this counts for every view of its account.
+    fn note_open(&self, account: u32, thread: u32) -> Result<Vec<Place>> {
         let mut names = self.names.lock();
         let own = names.iter_mut().filter_map(|name| Some((name.view().filter(|view| view.account == account)?, name)));
         let mut own: Vec<_> = own.collect();
@@ -72,19 +96,19 @@ impl SharedFile {
         if own.iter().any(|(_, name)| name.threads.contains(&thread)) {
             own.retain(|(_, name)| name.threads.contains(&thread));
         }
-        for (view, name) in own {
+        let open = |(view, name): (Arc<SnapshotView>, &mut Name)| {
             name.threads.retain(|&other| other != thread);
             name.opened.get_or_insert_with(|| Arc::new(view.snapshot.files().at(&name.pin).pinned_file(&name.path)));
-        }
-        self.reading.lock().0 += 1;
-        Ok(())
+            (view, name.pin.clone(), name.path.clone(), std::mem::replace(&mut name.is_logged, true))
+        };
+        Ok(own.into_iter().map(open).collect())
     }
 
     pub fn release(&self) {
-        let (handles, read_ahead) = &mut *self.reading.lock();
-        *handles -= 1;
-        if *handles == 0 {
-            *read_ahead = ReadAhead::default();
+        let reading = &mut *self.reading.lock();
+        reading.handles -= 1;
+        if reading.handles == 0 {
+            *reading = Reading::default();
         }
     }
 
@@ -94,8 +118,15 @@ impl SharedFile {
         range: Range<u64>,
         budget: &ReadAheadBudget,
     ) -> impl Future<Output = Result<Vec<Bytes>>> + use<> {
-        let fetched = self.reading.lock().1.read(&self, range.clone(), budget);
+        let fetched = match &mut *self.reading.lock() {
+            Reading { whole: Some(whole), .. } => Err(cut_to(whole, &range)),
+            Reading { read_ahead, .. } => Ok(read_ahead.read(&self, range.clone(), budget)),
+        };
         async move {
+            let fetched = match fetched {
+                Ok(fetched) => fetched,
+                Err(in_memory) => return Ok(vec![in_memory]),
+            };
             let _waits = Vec::from_iter(self.readers().iter().map(|(view, _)| view.wait()));
             let read = match fetched.await {
                 // It may have been fetched ahead long ago, during an outage that is over.

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use fuser::{FileAttr, FileType, INodeNo};
 use nix::unistd::{Gid, Uid};
-use pactfs_types::FsPath;
 use pactfs_types::op::{Kind, Stat};
+use pactfs_types::{FsPath, InodeId, TxnId};
 use rustc_hash::FxHashMap;
 
 use super::shared_file::SharedFile;
@@ -34,7 +34,8 @@ pub enum NodeBody {
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum NodeIdentity {
     Shared {
-        content: blake3::Hash,
+        /// The last transaction that changed a file's bytes tells what they are.
+        content: (InodeId, TxnId),
         owner: u32,
         mode: u16,
         mtime_ns: i64,
@@ -93,10 +94,10 @@ impl ViewNodes {
         &mut self,
         view: &Arc<SnapshotView>,
         path: FsPath,
-        FoundPath { stat, content, .. }: FoundPath,
+        FoundPath { stat, may_read, .. }: FoundPath,
     ) -> Result<(FileAttr, NodeBody)> {
         let is_public = stat.mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || stat.mode & 0o101 == 0o101);
-        let content = content.filter(|_| stat.kind == Kind::File);
+        let content = may_read.then_some((stat.inode, stat.changed_by));
         let uid =
             if is_public && content.is_some() && !view.owns_all { Uid::effective().as_raw() } else { view.account };
         let perm = match stat.kind {
@@ -163,7 +164,7 @@ impl ViewNodes {
     /// Their names and values. By a file's version a task can tell whether the file has changed since its snapshot. An overlay
     /// and `mv` keep the attribute, so it also tells where a file or folder came from.
     ///
-    /// Only a view that owns all has any. The others share one node among all versions with the same bytes.
+    /// Only a view that owns all has any. The others share a version's node whatever its snapshot.
     pub fn extended_attributes(&self, number: INodeNo) -> Vec<(&'static str, String)> {
         match self.nodes.get(&number).map(|node| (&node.identity, &node.body)) {
             Some((NodeIdentity::Shared { version: Some(version), name, .. }, _)) => {

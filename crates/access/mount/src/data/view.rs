@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use fuser::Errno;
 use pactfs_client::{Shown, TrackedSnapshot};
-use pactfs_types::op::{Entry, Kind, Located, Stat};
-use pactfs_types::{Error, ErrorKind, FsPath, wire};
+use pactfs_types::op::{Entry, Kind, Stat};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -36,8 +37,10 @@ pub struct FoundPath {
     pub stat: Stat,
     /// The named snapshot that has it.
     pub pin: Arc<str>,
-    /// It is set for a file that the view's user may read. Files with the same one have the same bytes.
-    pub content: Option<blake3::Hash>,
+    /// Whether it is a file that the view's user may read.
+    pub may_read: bool,
+    /// Whether finding it has put a read into the audit log.
+    pub is_logged: bool,
 }
 
 /// Counts as a wait for the cluster until it is dropped.
@@ -63,15 +66,14 @@ impl SnapshotView {
             return Ok(found.clone());
         }
         let found = self.ask(self.snapshot.find(path)).await?;
-        let Shown { stat, pin, located } = found.map_err(|error| self.classify(error))?;
-        let content = located.map(|located| Self::content(&pin, &stat, &located));
+        let Shown { stat, pin, may_read, is_logged } = found.map_err(|error| self.classify(error))?;
         let is_planted = stat.kind == Kind::Symlink && self.is_planted(&pin, path).await?;
         let stat = Stat { target: stat.target.filter(|_| !is_planted), ..stat };
         let mut remembered = self.found.lock();
         if remembered.len() >= REMEMBERED_PATHS_MAX {
             remembered.clear();
         }
-        Ok(remembered.entry(path.clone()).or_insert(FoundPath { stat, pin: pin.into(), content }).clone())
+        Ok(remembered.entry(path.clone()).or_insert(FoundPath { stat, pin: pin.into(), may_read, is_logged }).clone())
     }
 
     async fn is_planted(self: &Arc<Self>, pin: &str, link: &FsPath) -> Result<bool> {
@@ -79,14 +81,10 @@ impl SnapshotView {
         Ok(shows_planting(answers))
     }
 
-    /// A file that has too many extents for one answer is shared only within its snapshot.
-    fn content(pin: &str, stat: &Stat, located: &Located) -> blake3::Hash {
-        let extents = located.extents.iter().map(|extent| {
-            let block = located.blocks.get(extent.block as usize).map(|block| block.id);
-            (extent.file_offset, extent.bytes, block, extent.block_offset)
-        });
-        let pin = (located.end < stat.size).then_some(pin);
-        blake3::hash(&wire::encode(&(stat.inode, stat.size, pin, Vec::from_iter(extents))))
+    /// Gives all of the file's bytes, if it is small.
+    pub async fn open(self: &Arc<Self>, pin: &str, path: &FsPath, is_logged: bool) -> Result<Option<Bytes>> {
+        // Its lookup has found that it may be read, so any error is a failure to find out.
+        self.ask(async { Ok(self.snapshot.open(pin, path, is_logged).await) }).await?.map_err(|error| self.fail(error))
     }
 
     /// One page of a folder, and whether more may follow.

@@ -46,11 +46,11 @@ impl KernelRequests {
             {
                 // Root seldom has a user, and its tools must still see that there is a mount.
                 Err(FuseError(Errno::EACCES)) if ino == INodeNo::ROOT => Ok((Duration::ZERO, bare_folder(ino, 0))),
-                stat => Ok(self.attributes(&node, &self.answer(request, stat)?)),
+                stat => Ok(self.attributes(&self.answer(request, stat)?)),
             };
         }
         if self.tree.door.is_visitor(request.thread) {
-            return Ok(self.attributes(&node, &self.kernels_stat(&node)));
+            return Ok(self.attributes(&self.kernels_stat(&node)));
         }
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
@@ -63,7 +63,7 @@ impl KernelRequests {
         node.check_may_be_followed(handle, request.thread)?;
         let size = node.size_when_grown().await;
         let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
-        Ok(self.attributes(&node, &Stat { size, ..stat }))
+        Ok(self.attributes(&Stat { size, ..stat }))
     }
 
     pub async fn setattr(
@@ -94,7 +94,7 @@ impl KernelRequests {
             }
         };
         self.answer(request, set.await)?;
-        Ok(self.attributes(&node, &self.tree.shown(&node)))
+        Ok(self.attributes(&self.tree.shown(&node)))
     }
 
     async fn set_size(

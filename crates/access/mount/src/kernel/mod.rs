@@ -1,6 +1,6 @@
 //! FUSE's requests but for reads, writes and releases. This file has what they share: whose a request is, and what the kernel may keep.
 //!
-//! The kernel keeps no stat, no missing name and no file's name, so a call by path asks the cluster once, at its last name.
+//! The kernel keeps no stat, no missing name and no file's name, so a call by path asks us once, at its last name.
 //! It keeps a folder's name for a moment, and each request in that folder checks that the name still leads there. It keeps
 //! pages for good, since a node's bytes never change behind it.
 
@@ -52,8 +52,8 @@ pub struct KernelRequests {
 }
 
 impl KernelRequests {
-    pub fn new(tree: Arc<Tree>, max_age: Option<Duration>) -> Self {
-        let usual_time = max_age.map_or(FOLDER_NAME_TIME, |age| age.min(FOLDER_NAME_TIME));
+    pub fn new(tree: Arc<Tree>, keeps_folder_names: bool) -> Self {
+        let usual_time = if keeps_folder_names { FOLDER_NAME_TIME } else { Duration::ZERO };
         let (shown, folder_name_time) = match tree.tenants {
             // One user's lookup must not let another past a folder.
             Tenants::All(_) => (ShownOwners::UnknownAsNobody, Duration::ZERO),
@@ -100,38 +100,16 @@ impl KernelRequests {
         Stat { links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
     }
 
-    /// For how long the kernel may keep what we know of a node.
-    fn time_to_keep(&self, node: &Node) -> Duration {
-        // SQLite takes an empty journal for none, and a lock cannot make the kernel forget a stat.
-        if node.kind == Kind::File && node.state.lock().stat.size == 0 {
-            return Duration::ZERO;
-        }
-        let is_for_all = matches!(self.tree.tenants, Tenants::All(_));
-        let time = if is_for_all || !node.unlinking.is_closed() { Duration::ZERO } else { self.tree.trust_left(node) };
-        // What this mount writes through another version must show at once.
-        let is_written = |other: &Arc<Node>| {
-            let state = other.state.lock();
-            other.number != node.number && (state.has_writers() || state.is_dirty())
-        };
-        if time.is_zero() || self.tree.versions_of(node).iter().any(is_written) { Duration::ZERO } else { time }
-    }
-
     fn entry(&self, node: &Node) -> KernelEntry {
-        let (time, is_calm) = (self.time_to_keep(node), !self.tree.nodes.lock().is_restless(node));
-        let name_time = match node.kind {
-            Kind::Dir if is_calm => time.max(self.folder_name_time),
-            Kind::Dir => Duration::ZERO,
-            _ => time,
-        };
-        // This answer gives the node's own number for the inode's, which programs must not see unless they are the same.
-        let stat_time = if node.number == usual_number(node.inode) { time } else { Duration::ZERO };
+        let is_kept = node.kind == Kind::Dir && !self.tree.nodes.lock().is_restless(node);
+        let name_time = if is_kept { self.folder_name_time } else { Duration::ZERO };
         let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
-        KernelEntry { stat_time, name_time, attributes }
+        KernelEntry { stat_time: Duration::ZERO, name_time, attributes }
     }
 
-    fn attributes(&self, node: &Node, stat: &Stat) -> (Duration, FileAttr) {
+    fn attributes(&self, stat: &Stat) -> (Duration, FileAttr) {
         // Programs take this for the inode's number, which must be the same by each of its nodes.
-        (self.time_to_keep(node), self.owner_ids.attributes(usual_number(stat.inode), stat))
+        (Duration::ZERO, self.owner_ids.attributes(usual_number(stat.inode), stat))
     }
 
     /// If a result is stale, the kernel follows the caller's path again.
@@ -157,9 +135,6 @@ impl KernelRequests {
         // A kernel that refuses these is only slower. Without the second it asks for an extended attribute at every write.
         for wish in [InitFlags::FUSE_PARALLEL_DIROPS, InitFlags::FUSE_HANDLE_KILLPRIV_V2] {
             _ = config.add_capabilities(wish);
-        }
-        if !self.tree.max_age.is_zero() && matches!(self.tree.tenants, Tenants::One(_)) {
-            _ = config.add_capabilities(InitFlags::FUSE_DO_READDIRPLUS | InitFlags::FUSE_READDIRPLUS_AUTO);
         }
         // With these the kernel changes a size without holding the file's lock.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ATOMIC_O_TRUNC);

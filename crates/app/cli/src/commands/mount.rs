@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use pactfs_client::{Options, TRANSACTION_VARIABLE};
-use pactfs_mount::Scope;
+use pactfs_mount::{Caching, Scope};
 use pactfs_types::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
@@ -24,11 +24,16 @@ pub struct MountArgs {
     /// As root: serve every account of this machine, each with the rights of the user of the same name
     #[arg(long)]
     all_users: bool,
-    // Spares most requests for names and stats, which makes walking a tree several times as fast. Off, since a program
-    // could then miss a commit that it has been told of. Turn it on for software and other trees that seldom change. See
-    // journal/versioned-mount.md.
-    /// Trust names and stats for this long, such as 1s. They may then lack what others have committed in that time
-    #[arg(long, value_name = "TIME", value_parser = pactfs_types::units::parse_duration_or_seconds)]
+    // It rests on no clock. Off, since walking a tree or starting Python then costs a request for each name. Turn it on in a
+    // virtual machine that may be frozen together with its clock. See journal/folder-leases.md.
+    /// Ask the cluster about every name, rather than answer from leased folders. Then no answer rests on this machine's clock
+    #[arg(long)]
+    no_leases: bool,
+    /// Have the kernel ask about every folder of every path. Otherwise it keeps a folder's name for 100 ms
+    #[arg(long)]
+    strict_paths: bool,
+    /// Leases have replaced it. It is still taken, so that lines in fstab go on working, and 0s means --strict-paths
+    #[arg(long, hide = true, value_name = "TIME", value_parser = pactfs_types::units::parse_duration_or_seconds)]
     max_age: Option<Duration>,
     /// An empty folder
     dir: PathBuf,
@@ -53,7 +58,9 @@ impl MountArgs {
             let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
             let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
             let scope = if self.all_users { Scope::AllUsers } else { Scope::Everyday };
-            let mut mount = start(scope(client.clone()), &self.dir, self.max_age).await?;
+            let folder_names = !self.strict_paths && self.max_age != Some(Duration::ZERO);
+            let caching = Caching { leases: !self.no_leases, folder_names };
+            let mut mount = start(scope(client.clone()), &self.dir, caching).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {
                 () = mount.unmounted() => {}
@@ -80,9 +87,9 @@ fn ignores_hangup() -> bool {
 }
 
 /// Programs get only a number for an error, so the mount's own account of it goes to stderr.
-pub async fn start(scope: Scope, dir: &Path, max_age: Option<Duration>) -> Result<pactfs_mount::Mount> {
+pub async fn start(scope: Scope, dir: &Path, caching: Caching) -> Result<pactfs_mount::Mount> {
     let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
     let warnings = Targets::new().with_target("pactfs_mount", Level::WARN);
     _ = tracing_subscriber::registry().with(to_stderr).with(warnings).try_init();
-    pactfs_mount::Mount::start_trusting(scope, dir, max_age).await
+    pactfs_mount::Mount::start_with(scope, dir, caching).await
 }

@@ -67,6 +67,9 @@ pub enum ServeCommand {
         /// The memory for open transactions. Beyond it they wait for one another [default: a quarter of the machine's]
         #[arg(long, value_name = "SIZE", env = "PACTFS_TRANSACTION_MEMORY", value_parser = units::parse_size)]
         transaction_memory: Option<u64>,
+        /// Mounts may cache a folder or a stat once it has not changed for this long. The next change waits for them [default: 3s]
+        #[arg(long, value_name = "TIME", env = "PACTFS_LEASE_AFTER", value_parser = units::parse_duration_or_seconds)]
+        lease_after: Option<std::time::Duration>,
         #[command(flatten)]
         founding: FoundingFlags,
     },
@@ -242,7 +245,7 @@ impl ServeCommand {
         let mut told_to_drain = signal(SignalKind::user_defined1())?;
         let (mut folder, mut namenode, mut arbiter, mut worker, mut disks) = (None, None, None, None, None);
         let running: RunningNode = match &self {
-            Self::Namenode { data, peer_listen, audit_size, transaction_memory, founding, .. } => {
+            Self::Namenode { data, peer_listen, audit_size, transaction_memory, lease_after, founding, .. } => {
                 let (claimed, store) = node.claim(data, |disk| {
                     pactfs_replica::check_format(disk)?;
                     Store::open(data.join("store")).context("cannot open the store")
@@ -253,8 +256,7 @@ impl ServeCommand {
                         disk,
                         store,
                         peer_listen.as_deref(),
-                        *audit_size,
-                        *transaction_memory,
+                        (*audit_size, *transaction_memory, *lease_after),
                         founding,
                     )?)
                     .clone()
@@ -438,8 +440,7 @@ impl NodeBase {
         disk: Arc<LocalDisk>,
         store: Store,
         peer_listen: Option<&str>,
-        audit_size: Option<u64>,
-        transaction_memory: Option<u64>,
+        (audit_size, transaction_memory, lease_after): (Option<u64>, Option<u64>, Option<std::time::Duration>),
         founding: &FoundingFlags,
     ) -> Result<Arc<Namenode>> {
         let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
@@ -458,6 +459,7 @@ impl NodeBase {
             revocations,
         };
         let mut config = self.namenode_config(master_key)?;
+        config.lease_after = lease_after.unwrap_or(config.lease_after);
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;
         (config.opens_top_folder, config.founds_schedule) = (founding.open_top_folder, !founding.no_snapshot_schedule);

@@ -250,7 +250,7 @@ impl RunArgs {
                 None => private_folder().map(|folder| (folder.path().to_owned(), Some(EmptyFolder(folder.keep()))))?,
             };
             real_dir = dir.canonicalize().ok();
-            let mount = mount::start(Scope::Transaction(txn), &dir, None).await?;
+            let mount = mount::start(Scope::Transaction(txn), &dir, pactfs_mount::Caching::default()).await?;
             mount.settle_for_participants(socket).await?;
             if joined_socket().is_none() {
                 mount.write_behind();

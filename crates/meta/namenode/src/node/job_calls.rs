@@ -3,6 +3,7 @@
 
 use pactfs_types::coordinator::{Execute, Request};
 use pactfs_types::figures::CallKind;
+use pactfs_types::folder_leases::Request as Folders;
 use pactfs_types::{Identity, Role};
 
 use super::NamenodeState;
@@ -21,6 +22,8 @@ impl NamenodeState {
             Request::Execute(Execute { commit: false, .. }) => CallKind::Step,
             Request::Execute(Execute { commit: true, .. }) => CallKind::Commit,
             Request::Allocate { .. } => CallKind::Tickets,
+            Request::Folders(it) if matches!(**it, Folders::List(_) | Folders::Fetch(_)) => CallKind::Query,
+            Request::Folders(_) => CallKind::Lease,
             _ => CallKind::Other,
         };
         let (is_coordinator, mut calls) = (self.coordinator.read().is_some(), self.job_calls.lock());

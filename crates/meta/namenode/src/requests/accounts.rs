@@ -12,6 +12,7 @@ use pactfs_types::coordinator::{Outcome, Refusal};
 use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role, TxnId, User};
 
 use crate::coordinator::Coordinator;
+use crate::folder_leases::Rights;
 use crate::registry;
 use crate::rights::{check_group_count, require_admin, require_registry, rights_of};
 use crate::sessions::Session;
@@ -41,9 +42,12 @@ impl Coordinator {
             }
             Request::ChangeUser { name, version, change } => {
                 check_user(peer, &name, &change)?;
-                self.change(move |this, draft| this.change_user(draft, &name, version, change)).await??
+                let rights = Rights::OfUser(&name).hash();
+                self.change_rights(rights, move |this, draft| this.change_user(draft, &name, version, change)).await??
             }
-            Request::RevokeNode(name) => self.change(move |this, draft| this.revoke_node(draft, name)).await??,
+            Request::RevokeNode(name) => {
+                self.change_rights(Rights::OfAll.hash(), move |this, draft| this.revoke_node(draft, name)).await??
+            }
         };
         self.revocations.catch_up();
         aborted.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
@@ -68,7 +72,7 @@ impl Coordinator {
     }
 
     async fn record_revocations(self: &Arc<Self>, list: Revocations) -> Result<(), Refusal> {
-        let recording = self.change(move |this, draft| {
+        let recording = self.change_rights(Rights::OfAll.hash(), move |this, draft| {
             let generation = |name| registry::account(draft.view(), name).unwrap_or_default().generation;
             let names = Vec::from_iter(list.users.iter().filter(|(name, it)| generation(name) < **it).map(|it| it.0));
             tracing::info!(users = ?names, nodes = ?list.nodes.keys(), "repeating the revocations that datanodes remember");

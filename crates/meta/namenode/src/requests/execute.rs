@@ -31,6 +31,7 @@ use super::steps::{StepsRun, answer_bytes, check_count};
 use crate::admission::{Applicant, Permit, WAIT_MAX};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
+use crate::folder_leases::Recall;
 use crate::progress::{Committing, TxnProgress};
 use crate::rights::{check_keeps_rights, check_run_lasts, user_within};
 use crate::sessions::OpenTxn;
@@ -51,6 +52,8 @@ enum Decision {
     NoRoom,
     /// A folder's quota cannot be checked until a count has ended. It is still open.
     Uncounted,
+    /// It changes folders that are leased, and must try again once this is complete. It is still open.
+    Recalls(Recall),
     /// An earlier request ended it, with this outcome if that is still known.
     EndedBefore(Option<Outcome>),
 }
@@ -270,9 +273,16 @@ impl Coordinator {
         }
         let (asked, open) = (self.host.now(), pending.open.clone());
         let requester = Requester::within(peer, open.id);
-        let Ok((decision, PendingCommit { mut progress, steps, .. })) =
-            self.sequence(pending, permit, Self::decide).await
-        else {
+        let mut sequenced = self.sequence(pending, permit, Self::decide).await;
+        // The recall is kept until the next try is over, so that its folders are not leased again meanwhile.
+        while let Ok((Decision::Recalls(recall), pending)) = sequenced {
+            let again = async {
+                self.unless_deposed(recall.complete()).await?;
+                self.sequence(pending, None, Self::decide).await
+            };
+            sequenced = Box::pin(again).await;
+        }
+        let Ok((decision, PendingCommit { mut progress, steps, .. })) = sequenced else {
             // Our successor may yet decide its batch, and will not know what is in it.
             self.audit(requester, &mut *open.progress.lock().await, Some(AuditOutcome::InDoubt));
             return Err(Refusal::NotCoordinator);
@@ -311,6 +321,7 @@ impl Coordinator {
                 progress.waiting_commit = Some(steps);
                 Ok(Executed::PutOff)
             }
+            Decision::Recalls(_) => unreachable!("it has been tried again"),
             Decision::EndedBefore(outcome) => self.answer_for(open.id, outcome, expired(open.id)),
         }
     }
@@ -352,7 +363,17 @@ impl Coordinator {
                 if !lacking.is_empty() {
                     return Some(Decision::NeedCopies(lacking));
                 }
-                self.reserve.charge(transaction, &self.pins).and_then(|()| draft.commit(transaction, &blocks))
+                let mut recall = None;
+                let must_wait = self.folder_leases.may_be_out().then_some(|written| {
+                    recall = self.folder_leases.recall(written);
+                    recall.is_some()
+                });
+                let charged = self.reserve.charge(transaction, &self.pins);
+                let committed = charged.and_then(|()| draft.commit_unless(transaction, &blocks, must_wait));
+                if let Some(recall) = recall {
+                    return Some(Decision::Recalls(recall));
+                }
+                committed
             }
         };
         if *waits_for_room && committed.as_ref().is_err_and(Error::is_namenodes_full) {

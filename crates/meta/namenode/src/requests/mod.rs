@@ -10,6 +10,7 @@ mod end;
 mod execute;
 mod file_leases;
 mod file_locks;
+mod folder_leases;
 mod leases;
 mod namenodes;
 mod query;
@@ -115,6 +116,7 @@ impl Coordinator {
                 self.tend_leases(peer, kept, returned).await.map(Response::Standings)
             }
             Request::SetLocks(request) => self.set_locks(peer, applicant, request).await.map(Response::InTheWay),
+            Request::Folders(request) => self.serve_folders(peer, applicant, *request).await.map(Response::Folders),
             Request::Transactions => {
                 let user = peer.user().ok_or_else(|| may_not(peer))?;
                 let mut open =

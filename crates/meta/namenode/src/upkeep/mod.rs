@@ -38,6 +38,7 @@ impl Coordinator {
             until_deposed(Box::pin(self.clone().forget_first_changes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
             until_deposed(Box::pin(self.clone().serve_schedules_forever())),
+            until_deposed(Box::pin(self.clone().tidy_folder_leases_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
             self.host.spawn(self.clone().review_hoards_forever()),

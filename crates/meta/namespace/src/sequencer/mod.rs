@@ -376,6 +376,11 @@ impl Draft {
         outcome
     }
 
+    /// The rows that the running [`Self::try_change`] has written so far.
+    pub(crate) fn written_by_change(&self) -> impl Iterator<Item = &Key> {
+        self.undo.iter().flatten().map(|(key, _)| key)
+    }
+
     pub(crate) fn drop_version(&mut self, key: Key, from: Position) {
         self.bytes += key.len() + 2 * MUTATION_OVERHEAD_BYTES;
         self.forgotten.push((key, from));

@@ -12,6 +12,7 @@ mod attributes;
 pub(crate) mod census;
 mod changes;
 mod content;
+mod coverage;
 mod facts;
 mod files;
 mod finding;
@@ -53,6 +54,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::content::{FileEdits, Loan, Patch};
+pub use self::coverage::{Coverage, RowHash};
 use self::holds::Held;
 pub use self::inspect::answer_bytes;
 pub(crate) use self::merge::Merge;

@@ -49,6 +49,11 @@ impl Trace {
         std::mem::take(&mut self.reads)
     }
 
+    /// Notes that no program has asked for the reads which wait to be taken.
+    pub fn mark_reads_prefetched(&mut self) {
+        self.reads.iter_mut().for_each(|(read, _)| read.detail = Some("prefetched".to_owned()));
+    }
+
     pub fn take_refusals(&mut self) -> Vec<(Access, String)> {
         self.refusal_bytes = 0;
         if let unlisted @ 1.. = std::mem::take(&mut self.refusals_unlisted) {

@@ -18,10 +18,9 @@ use std::num::Wrapping;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pactfs_types::format::Since;
-use pactfs_types::op::{
-    Answer, Detail, Entry, FILE_BYTES_MAX, JOBS_FOLDER, Kind, Listing, Located, Op, SYSTEM_FOLDER, Stat,
-};
+use pactfs_types::op::{Answer, Detail, Entry, JOBS_FOLDER, Kind, Listing, Op, SYSTEM_FOLDER, Stat};
 use pactfs_types::used_rows::{InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, listing_share};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use parking_lot::Mutex;
@@ -57,6 +56,8 @@ pub struct TrackedSnapshot {
     files: Files,
     pin: String,
     pinned_at: Position,
+    /// The filesystem at `pin`.
+    present: Files,
     /// Oldest first. The present round's number is their count.
     earlier: Arc<[EarlierRound]>,
     folders: Mutex<HashMap<FsPath, Folder>>,
@@ -83,8 +84,10 @@ pub struct Shown {
     pub stat: Stat,
     /// The snapshot to read it at, under the same path.
     pub pin: String,
-    /// The first of its extents, if it is a file that the user may read.
-    pub located: Option<Located>,
+    /// Whether it is a file that the user may read.
+    pub may_read: bool,
+    /// If not, the audit log has yet to hear that the user reads it.
+    pub is_logged: bool,
 }
 
 /// What a path lacks is the inner error. The outer one is a failure to find out.
@@ -93,7 +96,23 @@ type Found<T> = Result<Result<T>>;
 impl TrackedSnapshot {
     pub fn new(files: &Files, pin: &str, pinned_at: Position, earlier: Arc<[EarlierRound]>) -> Self {
         let (folders, record) = Default::default();
-        Self { files: files.clone(), pin: pin.to_owned(), pinned_at, earlier, folders, record }
+        Self { files: files.clone(), pin: pin.to_owned(), pinned_at, present: files.at(pin), earlier, folders, record }
+    }
+
+    /// Has it read its snapshot through `cached`, which [`Files::cached_at`] has given for that, and which other tasks share.
+    #[must_use]
+    pub fn through(self, cached: Files) -> Self {
+        Self { present: cached, ..self }
+    }
+
+    /// For a file that [`Self::find`] has shown at `pin`, and that a program opens. Gives all its bytes, if it is small.
+    pub async fn open(&self, pin: &str, path: &FsPath, is_logged: bool) -> Result<Option<Bytes>> {
+        let cached = if pin == self.pin { self.present.open_cached(path).await? } else { None };
+        // The kernel may have its pages from another task, and then no read would reach the cluster.
+        if cached.is_none() && !is_logged {
+            self.files.at(pin).run(vec![Op::Locate { path: path.clone(), offset: 0, length: 1 }]).await?;
+        }
+        Ok(cached.map(|file| file.bytes))
     }
 
     /// With the user's rights, and at no snapshot.
@@ -281,7 +300,17 @@ impl TrackedSnapshot {
 
     async fn read_at(&self, round: usize, path: &FsPath) -> Found<Shown> {
         let (pin, stat) = (self.pin_of(round), |path| vec![Op::Stat { path, follow: false }]);
-        let locate = vec![Op::Locate { path: path.clone(), offset: 0, length: FILE_BYTES_MAX }];
+        if round == self.present()
+            && let Some(found) = self.present.cached_stat(path).await?
+        {
+            return Ok(found.map(|(stat, may_read)| Shown {
+                may_read: may_read && stat.kind == Kind::File,
+                stat,
+                pin: pin.to_owned(),
+                is_logged: false,
+            }));
+        }
+        let locate = vec![Op::Locate { path: path.clone(), offset: 0, length: 1 }];
         // The first step tells a snapshot that has gone from a name that it lacks.
         let answers = self.files.at(pin).run_steps(vec![stat(FsPath::root()), stat(path.clone()), locate]).await?;
         let [root, stat, located] = answers.try_into().map_err(|_| missing())?;
@@ -292,17 +321,17 @@ impl TrackedSnapshot {
             Err(error) if error.kind.ends_transaction() => return Err(error),
             Err(lack) => return Ok(Err(lack)),
         };
-        let located = match located.map(|mut answers| answers.pop()) {
-            Ok(Some(Answer::Located(located))) => Some(located),
+        let may_read = match located {
             Err(error) if error.kind.ends_transaction() => return Err(error),
-            _ => None,
+            located => located.is_ok(),
         };
-        Ok(Ok(Shown { stat, pin: pin.to_owned(), located }))
+        Ok(Ok(Shown { stat, pin: pin.to_owned(), may_read, is_logged: true }))
     }
 
     async fn page(&self, round: usize, path: &FsPath, after: Option<String>) -> Result<Listing> {
         let list = Op::List { path: path.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
-        match self.files.at(self.pin_of(round)).run(vec![list]).await?.pop() {
+        let files = if round == self.present() { self.present.clone() } else { self.files.at(self.pin_of(round)) };
+        match files.run(vec![list]).await?.pop() {
             Some(Answer::Listing(page)) => Ok(page),
             _ => Err(missing()),
         }

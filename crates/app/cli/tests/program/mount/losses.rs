@@ -123,7 +123,7 @@ fn a_name_that_is_trusted_misdirects_no_change() {
         open("here/current/made", "w").close()
         os.link("here/result", "here/kept")
         print(*os.listdir("there/new"), open("there/kept").read(), end="")"#;
-    let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "made new\n");
 }
 

@@ -8,6 +8,7 @@ mod copies;
 mod durability;
 mod everyday;
 mod faults;
+mod folder_leases;
 mod growth;
 mod late_answers;
 mod late_mappings;
@@ -15,7 +16,6 @@ mod locks;
 mod losses;
 mod lost_answers;
 mod mappings;
-mod max_age;
 mod moved_folders;
 mod open_files;
 mod posix;
@@ -49,7 +49,12 @@ fn cluster_with(settings: ClusterShape, programs: &[&str]) -> Option<Cluster> {
         Err(error) => format!("/dev/fuse cannot be opened: {error}"),
         Ok(_) => match programs.iter().copied().chain(["fusermount3"]).find(is_missing) {
             Some(program) => format!("{program} is not installed"),
-            None => return Some(Cluster::with(settings)),
+            None => {
+                // Tests leave nothing alone for long, so otherwise no folder would be leased.
+                let cluster = Cluster::stopped(settings);
+                cluster.sh("PACTFS_LEASE_AFTER=0s pactfs cluster up --dir cluster");
+                return Some(cluster);
+            }
         },
     };
     skip(&lack);

@@ -10,7 +10,7 @@ fn a_snapshot_is_a_folder_that_no_walk_finds_and_nothing_changes() {
         (cd tree/sub/many; touch $(seq 4200)); pactfs import tree /tree; pactfs snapshot create monday
         pactfs rm -r /tree/sub; echo new | pactfs put - /tree/big",
     );
-    for (name, flags) in [("mount", &[][..]), ("trusting", &["--max-age", "1s"])] {
+    for (name, flags) in [("mount", &[][..]), ("asking", &["--no-leases"])] {
         let _mounted = Mounted::with_flags(&cluster, name, flags);
         assert_eq!(cluster.sh(&format!("ls -A {name}; ls {name}/.snapshots; find {name} -name f")), "tree\nmonday\n");
         let past = format!("{name}/.snapshots/monday");

@@ -131,7 +131,7 @@ fn a_lock_ends_the_trust_in_what_was_missing_or_empty() {
         sh("printf hot | tee there/new there/emptied")
         fcntl.flock(open("here/f"), fcntl.LOCK_SH)
         print(attempt(os.path.getsize, "here/new"), os.path.getsize("here/emptied"))"#;
-    let Some(said) = said_on_two_mounts(&["--max-age", "600s"], program) else { return };
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "3 3\n");
 }
 

@@ -107,8 +107,8 @@ fn a_writer_reads_its_own_appends_after_a_file_has_vanished() {
         os.unlink("there/ticket")
         own.write(b"1")
         print(attempt(open, "here/ticket"), attempt(os.stat, "here/ticket"), open("here/link").read())"#;
-    // The kernel keeps the ticket's name, so that its `open` is sure to be stale. It has yet to hear of the link.
+    // The mount has yet to hear of the link.
     let program = format!("\n        os.link('there/f', 'there/link'){program}");
-    let Some(said) = said_on_two_mounts(&["--max-age", "600s"], &program) else { return };
+    let Some(said) = said_on_two_mounts(&[], &program) else { return };
     assert_eq!(said, "ENOENT ENOENT 01\n");
 }

@@ -1,0 +1,22 @@
+//! A machine's cache of folders and small files, which answers a mount's queries without a request.
+//!
+//! The present is cached under [leases](pactfs_types::folder_leases), so an answer is as fresh as the coordinator's would be. A
+//! job's snapshot never changes, and is cached without any. Each user's folders are listed with that user's rights, and kept
+//! apart. Bytes are shared by all, and given only to a user whom the coordinator has let open that version of the file.
+//!
+//! | module | owns |
+//! |---|---|
+//! | `view` | one user's way into the cache: answering queries, and deciding when to list a folder |
+//! | `opening` | opening a small file from memory, and fetching its neighbours with it |
+//! | `holder` | the machine's term: renewing it, and applying recalls |
+//! | `names` | the folders that are held, and what they say of a path |
+//! | `small_files` | the bytes that are held, in bounded memory |
+//! | `credit`, `flight` | how much to fetch ahead; sharing one request among all who need it |
+
+mod credit;
+mod flight;
+pub mod holder;
+mod names;
+pub mod opening;
+pub mod small_files;
+pub mod view;

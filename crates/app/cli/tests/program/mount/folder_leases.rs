@@ -1,0 +1,209 @@
+//! Leases on folders: a mount answers from memory, misses no commit, and a machine fetches each thing once.
+
+use pactfs_client::{Client, Options};
+use pactfs_cluster::ClusterShape;
+use pactfs_types::figures::CallKind;
+use rustix::process::Signal;
+
+use super::{Mounted, cluster, cluster_with, python};
+use crate::audit::audited;
+use crate::support::{Cluster, small};
+
+#[test]
+fn a_change_shows_at_once_even_on_a_mount_that_was_stopped_meanwhile() {
+    let Some(cluster) = cluster(&[]) else { return };
+    let mounted = [("leased", &[][..]), ("old-flag", &["--max-age", "1h"]), ("asking", &["--no-leases"])];
+    let mounted = mounted.map(|(name, flags)| Mounted::with_flags(&cluster, name, flags));
+    let look = |mount| cluster.sh(&format!("cd {mount}; find top -type f -printf '%p %s %m %n\\n' | sort"));
+    cluster.sh("echo old | pactfs put - /top/d/f; echo old | pactfs put - /top/d/gone; pactfs mkdir /other");
+    for (number, (change, seen)) in [
+        ("true", "top/d/f 4 644 1\ntop/d/gone 4 644 1\n"),
+        ("echo newer | pactfs put - /top/d/f; pactfs rm /top/d/gone", "top/d/f 6 644 1\n"),
+        ("pactfs chmod 600 /top/d/f", "top/d/f 6 600 1\n"),
+        ("mkdir asking/other/deep; ln asking/top/d/f asking/other/deep/f", "top/d/f 6 600 2\n"),
+        ("pactfs rm -r /other", "top/d/f 6 600 1\n"),
+        ("pactfs mv /top /was; echo 1 | pactfs put - /top/d/g", "top/d/g 2 644 1\n"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        mounted[number % 2].signal(Signal::STOP);
+        cluster.sh(change);
+        mounted[number % 2].signal(Signal::CONT);
+        assert_eq!(["leased", "old-flag", "leased", "old-flag", "asking"].map(look), [seen; 5], "{change}");
+    }
+}
+
+/// A package of 40 folders, each of which has 10 modules, their compiled forms, and tests that nobody reads.
+const MAKE_PACKAGE: &str = r#"
+    for part in {1..8}/{1..5}; do
+        mkdir -p env/$part/{__pycache__,tests}
+        for n in {1..10}; do
+            echo $part $n | tee env/$part/{m$n.py,tests/t$n.py} > env/$part/__pycache__/m$n.pyc
+        done
+    done
+    pactfs import env /lab/env; cat env/*/*/__pycache__/* | cksum"#;
+
+/// As Python does, it lists each folder, stats each module, and reads its compiled form.
+const IMPORT: &str = r#"for part in $top/lab/env/*/*; do
+    ls $part > /dev/null; for module in $part/m*.py; do test -f $module -a ! -e ${module%y}so || exit 1; done
+    cat $part/__pycache__/m*.pyc; done | cksum"#;
+
+fn one_worker() -> Option<(Cluster, tempfile::TempDir)> {
+    let site = tempfile::tempdir().unwrap();
+    let shape = ClusterShape {
+        site: site.path().to_str()?.parse().ok()?,
+        schedulers: 1,
+        workers: 1,
+        slots: Some(1),
+        ..small()
+    };
+    Some((cluster_with(shape, &[])?, site))
+}
+
+/// How many requests the worker and the scheduler make of namenodes to read, while `script` runs.
+fn reads_during(cluster: &Cluster, script: &str) -> u64 {
+    let count = async || {
+        let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
+        let calls = client.status().await.unwrap().job_calls.as_coordinator;
+        [CallKind::Query, CallKind::Other].iter().filter_map(|kind| calls.get(kind)).sum::<u64>()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let before = runtime.block_on(count());
+    cluster.sh(script);
+    runtime.block_on(count()) - before
+}
+
+#[test]
+fn a_jobs_tasks_fetch_a_package_from_data_once_and_by_the_folder() {
+    let Some((cluster, _site)) = one_worker() else { return };
+    let sum = cluster.sh(MAKE_PACKAGE);
+    let reads = |name: &str, tasks: u32, work: &str| {
+        let spec = format!(
+            "name = '{name}'\ninput = ['/{name}.list']\noutput = '/{name}'\nformat = 'each-line'\nduplicates = false\n\
+             [map]\ndata = true\ncommand = '''top=$PACTFS_DATA; {work}'''"
+        );
+        std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+        cluster.sh(&format!("seq {tasks} | pactfs put - /{name}.list"));
+        reads_during(&cluster, "pactfs job run job.toml")
+    };
+    let (idle, importing) = (reads("idle", 4, "true"), reads("imports", 4, IMPORT));
+    assert_eq!(cluster.sh("pactfs get -r /imports parts; cat parts/part-*"), sum.repeat(4));
+    assert!(importing <= idle + 100, "four tasks made {importing} requests, against {idle} with no import");
+}
+
+#[test]
+fn only_public_files_are_fetched_unasked_and_the_audit_log_says_so() {
+    let Some((cluster, _site)) = one_worker() else { return };
+    cluster.sh(
+        "mkdir -p tree/{open,closed}; chmod 750 tree/closed; for name in {open,closed}/{a,b,c}; do echo $name > tree/$name; done
+        chmod 640 tree/open/c; pactfs import tree /tree; echo 1 | pactfs put - /list",
+    );
+    let spec = "name = 'job'\ninput = ['/list']\noutput = '/out'\nduplicates = false\n[map]\ndata = true\n\
+                command = 'cd $PACTFS_DATA/tree; ls -lR > /dev/null; cat open/a closed/a'";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh("pactfs job run job.toml");
+    let mut reads = audited(&cluster, "--path /tree", &["action", "path", "detail"]);
+    reads.retain(|line| line.starts_with("read "));
+    reads.sort();
+    assert_eq!(reads, ["read /tree/closed/a", "read /tree/open/a", "read /tree/open/b prefetched"]);
+}
+
+#[test]
+fn changes_are_still_checked_and_its_own_are_never_missed() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.sh("for name in f gone log; do printf old | pactfs put - /d/$name; done");
+    let _mounted = Mounted::new(&cluster, "mount");
+    let program = r#"
+        folder = os.open("mount/d", os.O_RDONLY)
+        def look():
+            print(*[f"{name}:{os.stat(name, dir_fd=folder).st_size}" for name in os.listdir(folder)])
+        look()
+        theirs = "printf newer | pactfs put - /d/f; pactfs mv /d/gone /d/new; printf ! | pactfs write --append /d/log"
+        subprocess.run(theirs, shell=True, check=True)
+        os.fchdir(folder)
+        print(open("f").read(), attempt(open, "gone"), attempt(open, "new", "x"))
+        with open("log", "a") as log, open("f", "r+") as file:
+            log.write("mine")
+            file.write("N")
+        print(open("log").read(), open("f").read())
+        os.rename("f", "g")
+        os.unlink("new")
+        os.mkdir("made")
+        os.link("g", "made/h")
+        print(os.listdir("made"), os.stat("g").st_nlink)
+        look()"#;
+    assert_eq!(
+        cluster.sh(&python(&cluster, program)),
+        "f:3 gone:3 log:3\nnewer ENOENT EEXIST\nold!mine Newer\n['h'] 2\ng:5 log:8 made:0\n"
+    );
+}
+
+#[test]
+fn with_strict_paths_not_even_a_folders_name_is_kept() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = (Mounted::with_flags(&cluster, "here", &["--strict-paths"]), Mounted::new(&cluster, "there"));
+    let program = r#"
+        def after(change, name):
+            os.mkdir(f"here/{name}")
+            os.rmdir(f"there/{name}")
+            change(f"there/{name}")
+            return f"here/{name}"
+        print(attempt(os.stat, after(len, "gone") + "/.."))
+        print(open(after(os.mknod, "file"), "w").write("new"))
+        print(os.fstat(os.open(after(os.mkdir, "folder"), os.O_PATH)).st_ino == os.stat("there/folder").st_ino)"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "ENOENT\n3\nTrue\n");
+}
+
+#[test]
+fn an_open_gets_the_newest_file_of_its_name_whatever_else_is_open() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.sh("for name in read appended moved log; do printf 1 | pactfs put - /$name; done");
+    let _mounted = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    let program = r#"
+        kept = open("here/read"), os.stat("here/appended"), open("here/moved"), (log := open("here/log", "ab", 0))
+        os.rename("there/moved", "there/elsewhere")
+        for name in "read", "appended", "moved", "log":
+            open(f"there/{name}", "w").write("22")
+        print(open("here/read").read(), open("here/appended", "a").tell(), open("here/moved").read())
+        reader = open("here/log")
+        os.stat("here/log"), log.write(b"3"), os.fsync(log)
+        print(os.stat("here/log").st_size, open("here/log").read(), open(f"/dev/fd/{kept[0].fileno()}").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "22 2 22\n3 223 1\n");
+}
+
+#[test]
+fn a_link_can_be_read_while_its_own_mount_moves_the_folders_above_it() {
+    let program = r#"
+        import concurrent.futures
+        sh("mkdir -p here/a/b/c; ln -s target here/a/b/c/link")
+        *homes, folder = [os.open(path, os.O_RDONLY) for path in ("here", "here/a", "here/a/b", "here/a/b/c")]
+        def move(home, name):
+            for old, new in [(name, "moved"), ("moved", name)] * 100:
+                os.rename(old, new, src_dir_fd=home, dst_dir_fd=home)
+        # By a descriptor, since the kernel would try a path again.
+        link = os.open("link", os.O_PATH | os.O_NOFOLLOW, dir_fd=folder)
+        moves, seen = list(map(concurrent.futures.ThreadPoolExecutor(3).submit, [move] * 3, homes, "abc")), set()
+        while not seen or not all(it.done() for it in moves):
+            seen.add(attempt(lambda: os.readlink("", dir_fd=link)))
+        print(*[it.result() for it in moves], *seen)"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None None None target\n");
+}
+
+#[test]
+fn a_link_that_another_mount_keeps_replacing_always_leads_somewhere() {
+    let program = r#"
+        import concurrent.futures
+        sh("echo -n 1 | tee there/one > there/two; ln -s one there/current")
+        def swap():
+            for target in ["two", "one"] * 100:
+                os.symlink(target, "there/next")
+                os.rename("there/next", "there/current")
+        swaps, seen = concurrent.futures.ThreadPoolExecutor(1).submit(swap), set()
+        while not seen or not swaps.done():
+            seen.add(attempt(lambda: open("here/current").read()))
+        print(swaps.result(), *seen)"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "None 1\n");
+}

@@ -1,0 +1,140 @@
+//! What leases on folders cost, in requests and in simulated time, and what recalls them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pactfs_client::{Client, Files, Options};
+use pactfs_types::accounts::{AccountChange, Request as AccountRequest};
+use pactfs_types::coordinator::Request;
+use pactfs_types::figures::CallKind;
+use pactfs_types::folder_leases::TERM_AT_COORDINATOR;
+use pactfs_types::op::{AttributeChange, Detail};
+use pactfs_types::{ErrorKind, Identity, Role};
+
+use crate::knobs::Knobs;
+use crate::machine::Process;
+use crate::scripts::{SECOND, path, play_adjusted, replace_coordinator};
+use crate::world::World;
+
+fn calm(knobs: &mut Knobs) {
+    knobs.namenode.replica.settings = Default::default();
+    (knobs.namenode.lease, knobs.namenode.lease_after) = (20 * SECOND, Duration::ZERO);
+    (knobs.clock_rates, knobs.calm.latency_micros, knobs.disk_micros) = ([1000; 5], 200, 200);
+    knobs.namenode.outcome_retention = 3600 * SECOND;
+}
+
+/// A machine that holds `/d`, which has the file `f`.
+async fn holder(world: &Arc<World>, role: Role) -> (Arc<Process>, Files) {
+    let writer = world.client(Role::User);
+    writer.mkdir_all(&path("/d")).await.unwrap();
+    writer.create(&path("/d/f")).await.unwrap();
+    let process = Process::new(&world.executor, "holder".parse().unwrap(), Arc::default());
+    let network = world.fabric.attach(&process, Identity::new(role, "bob"));
+    let files = Client::new(process.host(), network, &world.knobs.roster, Options::default()).with_leases();
+    files.list(&path("/d"), Detail::Names).await.unwrap();
+    assert_eq!(time_of(world, files.stat(&path("/d/f"))).await, Duration::ZERO, "it comes from memory");
+    (process, files)
+}
+
+async fn time_of<T>(world: &World, work: impl Future<Output = pactfs_types::Result<T>>) -> Duration {
+    let began = world.host.now();
+    work.await.unwrap();
+    world.host.now() - began
+}
+
+#[test]
+fn a_busy_machine_sends_under_three_requests_a_second_and_an_idle_one_none() {
+    play_adjusted(2, calm, |world| async move {
+        // Only a node's calls are counted.
+        let ((_process, files), admin) = (holder(&world, Role::Scheduler).await, world.client(Role::Admin));
+        let calls = async || admin.status().await.unwrap().job_calls.as_coordinator;
+        let before = calls().await;
+        for _ in 0..2000 {
+            assert_eq!(time_of(&world, files.stat(&path("/d/f"))).await, Duration::ZERO);
+            world.host.sleep(SECOND / 100).await;
+        }
+        let sent = calls().await[&CallKind::Lease] - before[&CallKind::Lease];
+        assert!((40..60).contains(&sent), "{sent} in 20 s");
+
+        world.host.sleep(4 * SECOND).await;
+        let before = calls().await;
+        world.host.sleep(60 * SECOND).await;
+        assert_eq!(calls().await, before);
+        files.stat(&path("/d/f")).await.unwrap();
+        assert_eq!(calls().await[&CallKind::Query], before[&CallKind::Query], "it has kept its folder");
+    });
+}
+
+#[test]
+fn a_paused_holder_delays_one_commit_by_a_term_and_no_other() {
+    play_adjusted(2, calm, |world| async move {
+        let ((process, files), writer) = (holder(&world, Role::User).await, world.client(Role::User));
+        process.pause();
+        assert!(time_of(&world, writer.mkdir(&path("/made"))).await < SECOND / 10);
+        let waited = time_of(&world, writer.remove(&path("/d/f"))).await;
+        assert!((SECOND / 2..TERM_AT_COORDINATOR + SECOND / 10).contains(&waited), "{waited:?}");
+        assert!(time_of(&world, writer.create(&path("/d/g"))).await < SECOND / 10);
+        process.resume();
+        assert!(!files.exists(&path("/d/f")).await.unwrap());
+    });
+}
+
+#[test]
+fn a_holder_that_answers_or_is_idle_costs_a_commit_no_term() {
+    play_adjusted(2, calm, |world| async move {
+        let ((process, files), writer) = (holder(&world, Role::User).await, world.client(Role::User));
+        assert!(time_of(&world, writer.create(&path("/d/g"))).await < SECOND / 10);
+        assert_eq!(files.list(&path("/d"), Detail::Names).await.unwrap().len(), 2);
+        world.host.sleep(SECOND).await;
+        process.pause();
+        assert!(time_of(&world, writer.create(&path("/d/h"))).await < SECOND / 10);
+        process.resume();
+        assert_eq!(files.list(&path("/d"), Detail::Names).await.unwrap().len(), 3);
+    });
+}
+
+#[test]
+fn a_failover_waits_for_a_term_only_if_one_may_be_running() {
+    play_adjusted(3, calm, |world| async move {
+        let ((_process, files), writer) = (holder(&world, Role::User).await, world.client(Role::User));
+        writer.mkdir(&path("/first")).await.unwrap();
+        replace_coordinator(&world);
+        let waited = time_of(&world, writer.remove(&path("/d/f"))).await;
+        assert!((TERM_AT_COORDINATOR..2 * SECOND).contains(&waited), "{waited:?}");
+        assert!(!files.exists(&path("/d/f")).await.unwrap());
+
+        world.host.sleep(10 * SECOND).await;
+        replace_coordinator(&world);
+        assert!(time_of(&world, writer.create(&path("/d/f"))).await < TERM_AT_COORDINATOR);
+        assert!(files.exists(&path("/d/f")).await.unwrap());
+    });
+}
+
+#[test]
+fn leaving_a_group_recalls_what_was_listed_as_its_member() {
+    play_adjusted(2, calm, |world| async move {
+        let admin = world.client(Role::Admin);
+        let set_groups = async |version, groups: Vec<String>| {
+            let change =
+                AccountRequest::ChangeUser { name: "bob".into(), version, change: AccountChange::Admit(groups) };
+            admin.request(&Request::Accounts(change)).await.unwrap();
+        };
+        set_groups(0, vec!["lab".into()]).await;
+        world.client(Role::User).mkdir(&path("/d")).await.unwrap();
+        let change = AttributeChange { mode: Some(0o750), group: Some("lab".into()), ..AttributeChange::default() };
+        admin.set_attributes(&path("/d"), change).await.unwrap();
+        let (_process, files) = holder(&world, Role::User).await;
+        set_groups(1, Vec::new()).await;
+        assert_eq!(files.stat(&path("/d/f")).await.unwrap_err().kind, ErrorKind::Denied);
+    });
+}
+
+#[test]
+fn a_doubted_term_is_renewed_before_the_next_answer() {
+    play_adjusted(1, calm, |world| async move {
+        let (_process, files) = holder(&world, Role::User).await;
+        files.renew_leases_before_use();
+        assert!(time_of(&world, files.stat(&path("/d/f"))).await > Duration::ZERO);
+        assert_eq!(time_of(&world, files.stat(&path("/d/f"))).await, Duration::ZERO);
+    });
+}
