@@ -117,6 +117,15 @@ pub async fn check_packs_of(target: &Target, tables: PointTables, run: PointId) 
     find_packs(target, tables, Some(run)).await.map(drop)
 }
 
+/// Deletes the packs of a living run that neither its `tables` nor its saved draft need.
+pub async fn delete_unused_packs(target: &Target, tables: PointTables, run: PointId) -> Result<()> {
+    let mut needed = find_packs(target, tables, Some(run)).await?;
+    if let Some(draft) = target.catalog().await?.draft {
+        needed.extend(find_packs(target, draft.tables, Some(run)).await?);
+    }
+    delete_packs(target, run, &needed).await.map(drop)
+}
+
 async fn find_packs(target: &Target, tables: PointTables, only: Option<PointId>) -> Result<HashSet<PackId>> {
     let mut marker = Marker { only, ..Marker::default() };
     marker.mark(target, tables, None).await?;
@@ -140,7 +149,7 @@ pub async fn judging(target: &Target) -> Result<Target> {
     Ok(Target { store: target.store.judging_after(DRAFT_PATIENCE).await?, ..target.clone() })
 }
 
-pub async fn stored_packs(target: &Target, runs: impl IntoIterator<Item = PointId>) -> Result<HashSet<PackId>> {
+async fn stored_packs(target: &Target, runs: impl IntoIterator<Item = PointId>) -> Result<HashSet<PackId>> {
     let mut packs = HashSet::new();
     for run in runs {
         let names = target.store.list(&run.packs()).await?.objects;
@@ -231,7 +240,13 @@ impl PruningPlan {
         // These are listed first, so that whichever of them may still publish is in the catalog that we read.
         let names = [target.store.list(PACKS).await?.folders, target.store.list(POINTS).await?.objects].concat();
         let mut ended: BTreeSet<PointId> = names.iter().filter_map(|name| name.parse().ok()).collect();
-        let catalog = target.catalog().await?;
+        let (numbers, catalog) = target.newest_catalog().await?;
+        // A run enters the catalog before it writes anything. So these answers cannot both be the target's.
+        let address = &target.store.address;
+        ensure!(
+            ended.is_empty() || !numbers.is_empty(),
+            "nothing was deleted, since {address} has shown backups and then none"
+        );
         ended.retain(|run| !catalog.runs.contains(run));
 
         let mut needed = match needed_packs(target, catalog.draft.map(|it| it.tables).unwrap_or_default()).await {

@@ -113,12 +113,11 @@ impl Backup {
             );
             Target::found(&store, self.key.clone()).await?;
         }
-        if (is_new || !is_known)
-            && let Some(label) = store.get(LABEL).await?
-        {
-            store.check_refuses_to_overwrite(LABEL, label).await?;
+        let target = Target::open(store, self.key.clone()).await?;
+        if is_new || !is_known {
+            target.store.check_refuses_to_overwrite().await?;
         }
-        Target::open(store, self.key.clone()).await
+        Ok(target)
     }
 
     async fn newest_own_point(&self, target: &Target) -> Result<Option<Point>> {

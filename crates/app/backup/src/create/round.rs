@@ -87,7 +87,7 @@ pub async fn run_round(
         tables.files += u64::from(name.stat.kind != Kind::Dir);
         names.insert(key, Some(encode(&name)));
     }
-    let sent = sender.send(wanted).await?;
+    let sent = sender.send(wanted, tables).await?;
 
     let mut counts = BTreeMap::new();
     for (key, value) in &counted {

@@ -13,10 +13,11 @@ use pactfs_types::FsPath;
 use serde::{Deserialize, Serialize};
 
 use crate::register::{or_nothing, pin_name, witness};
+use crate::stored::catalog::PointTables;
 use crate::stored::cipher::BackupKey;
 use crate::stored::objects::{Blob, PACK_BYTES, Pack, PointId, Target, decode, encode};
 use crate::stored::store::{LABEL, Patience, Store, TargetAddress};
-use crate::upkeep::{check_blobs, delete_packs, stored_packs};
+use crate::upkeep::{check_blobs, delete_unused_packs};
 
 const PIECES_PER_PACK_MAX: usize = 1024;
 const PACKS_AT_ONCE: usize = 12;
@@ -60,8 +61,8 @@ impl Sender {
         self.files.at(&pin_name(&self.target, self.run))
     }
 
-    /// Gives a durable blob for each piece.
-    pub async fn send(&mut self, pieces: Vec<WantedPiece>) -> Result<Vec<Blob>> {
+    /// Gives a durable blob for each piece. `tables` have all that the run has sent before.
+    pub async fn send(&mut self, pieces: Vec<WantedPiece>, tables: PointTables) -> Result<Vec<Blob>> {
         let bytes: u64 = pieces.iter().map(|piece| u64::from(piece.bytes)).sum();
         let (mut packs, mut filled) = (Vec::<Vec<_>>::new(), 0);
         for piece in pieces {
@@ -74,7 +75,6 @@ impl Sender {
         }
         self.bytes_sent += bytes;
         if let Some((jobs, _)) = self.jobs.as_ref().filter(|(_, bytes_min)| bytes >= *bytes_min.max(&1)) {
-            let earlier = stored_packs(&self.target, [self.run]).await?;
             match self.send_by_job(jobs, &packs).await {
                 Ok(blobs) => {
                     self.bytes_sent_by_workers += bytes;
@@ -83,7 +83,7 @@ impl Sender {
                 Err(error) => (self.jobs, self.why_not_by_workers) = (None, Some(format!("{error:#}"))),
             }
             // The target may have no room for these bytes twice. If they stay, pruning finds them.
-            _ = delete_packs(&self.target, self.run, &earlier).await;
+            _ = delete_unused_packs(&self.target, tables, self.run).await;
         }
         send_packs(&self.files, &self.target, self.run, packs, PACKS_AT_ONCE).await
     }

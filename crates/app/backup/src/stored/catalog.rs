@@ -82,7 +82,7 @@ impl Target {
     }
 
     /// With the numbers of all that are stored, in order.
-    async fn newest_catalog(&self) -> Result<(Vec<u64>, Catalog)> {
+    pub(crate) async fn newest_catalog(&self) -> Result<(Vec<u64>, Catalog)> {
         for _ in 0..RACES_MAX {
             let names = self.store.list(CATALOGS).await?.objects;
             let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();

@@ -2,6 +2,7 @@
 
 pub mod catalog;
 pub mod cipher;
+mod genuine;
 pub mod objects;
 pub mod rows;
 pub mod store;

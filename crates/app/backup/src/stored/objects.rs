@@ -88,9 +88,12 @@ pub struct Target {
 impl Target {
     pub async fn open(store: Arc<Store>, key: Option<BackupKey>) -> Result<Self> {
         let address = &store.address;
-        let label = store.get(LABEL).await?.with_context(|| format!("{address} holds no backup: it lacks {LABEL}"))?;
-        let TargetLabel { format, id, key_check } =
-            serde_json::from_slice(&label).map_err(|_| store.damaged(LABEL, "cannot be parsed"))?;
+        let read = || async {
+            let label =
+                store.get(LABEL).await?.with_context(|| format!("{address} holds no backup: it lacks {LABEL}"))?;
+            Ok((serde_json::from_slice(&label).map_err(|_| store.damaged(LABEL, "cannot be parsed"))?, label))
+        };
+        let (TargetLabel { format, id, key_check }, label) = store.confirming(read).await?;
         ensure!(format == TARGET_FORMAT, "the backup in {address} has format {format}; use a newer pactfs");
         ensure!(id.len() == 16 && hex::decode(&id).is_ok(), store.damaged(LABEL, "has no id"));
         let cipher = Cipher { key, salt: id };
@@ -133,17 +136,21 @@ impl Target {
     }
 
     pub(crate) async fn record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        self.store.confirming(|| self.unseal_record(name)).await?.map(|plain| decode(&plain)).transpose()
+    }
+
+    async fn unseal_record(&self, name: &str) -> Result<Option<Bytes>> {
         let Some(object) = self.store.get(name).await? else { return Ok(None) };
         let intact = object.split_last_chunk().filter(|(stored, its_sum)| sum(stored) == **its_sum);
         let plain = intact.and_then(|(stored, _)| self.cipher.open(name, object.slice_ref(stored)));
-        decode(&plain.ok_or_else(|| self.store.damaged(name, "fails its checksum"))?).map(Some)
+        plain.map(Some).ok_or_else(|| self.store.damaged(name, "fails its checksum"))
     }
 
     /// Reads and checks blobs. Those that follow one another in a pack share a request.
     pub(crate) async fn read(&self, blobs: &[Blob]) -> Result<Vec<Bytes>> {
         let mut reads = Vec::new();
         for row in blobs.chunk_by(|a, b| a.pack == b.pack && a.end() == u64::from(b.offset)) {
-            reads.push(self.clone().read_adjacent(row.to_vec()));
+            reads.push(self.store.confirming(move || self.clone().read_adjacent(row.to_vec())));
         }
         Ok(futures::future::try_join_all(reads).await?.concat())
     }

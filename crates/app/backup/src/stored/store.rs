@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -20,6 +21,8 @@ use object_store::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
+
+use super::genuine::{GenuineConnector, NOT_GENUINE};
 
 /// The object that makes a folder or a prefix a target.
 pub const LABEL: &str = "pactfs-backup.json";
@@ -32,6 +35,7 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(3600);
 /// A request that has taken this long is reported, and goes on.
 const SLOW: Duration = Duration::from_secs(60);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
+const CONFIRMATIONS_MAX: usize = 10;
 const SET_GROUP_ID: u32 = 0o2000;
 
 /// How long a request may go on.
@@ -112,6 +116,8 @@ pub struct Store {
     pub trouble: watch::Sender<Option<String>>,
     /// Where a folder's address led when this was opened. A link on the way may since lead to another.
     folder: Option<PathBuf>,
+    /// For S3, the same as `objects`.
+    bucket: Option<AmazonS3>,
     objects: Box<dyn ObjectStore>,
     top: Path,
     label: OnceLock<Bytes>,
@@ -151,7 +157,7 @@ impl Store {
         patience: Patience,
         judges_after: Option<Patience>,
     ) -> Result<Arc<Self>> {
-        let (objects, top, folder): (Box<dyn ObjectStore>, _, _) = match place {
+        let (objects, top, folder, bucket): (Box<dyn ObjectStore>, _, _, _) = match place {
             TargetAddress::Folder(folder) => {
                 let folder = folder.clone();
                 let resolving = tokio::task::spawn_blocking(move || {
@@ -160,13 +166,14 @@ impl Store {
                 });
                 let resolved = tokio::time::timeout(patience.silent, resolving).await;
                 let top = resolved.map_err(|_| silent(&address, patience))???;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(&top)?, Some(top))
+                (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(&top)?, Some(top), None)
             }
             TargetAddress::S3 { bucket, prefix, variables } => {
                 let is_plain =
                     |(name, url): (&String, &String)| name.contains("ENDPOINT") && url.starts_with("http://");
                 let options = ClientOptions::new().with_timeout(REQUEST_TIME_MAX);
                 let mut s3 = AmazonS3Builder::new()
+                    .with_http_connector(GenuineConnector)
                     .with_client_options(options.with_allow_http(variables.iter().any(is_plain)))
                     .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
                 for (name, value) in variables {
@@ -174,7 +181,8 @@ impl Store {
                         s3 = s3.with_config(key, value);
                     }
                 }
-                (Box::new(s3.with_bucket_name(bucket).build()?), Path::parse(prefix)?, None)
+                let bucket = s3.with_bucket_name(bucket).build()?;
+                (Box::new(bucket.clone()), Path::parse(prefix)?, None, Some(bucket))
             }
         };
         let (trouble, requests) = (watch::Sender::new(None), Semaphore::new(REQUESTS_MAX));
@@ -182,6 +190,7 @@ impl Store {
             address,
             trouble,
             folder,
+            bucket,
             objects,
             top,
             label: OnceLock::new(),
@@ -203,7 +212,7 @@ impl Store {
         let path = self.path(name);
         let request = || async {
             match if_found(self.fetch(&path, Some(range.clone())).await) {
-                Err(_) if self.objects.head(&path).await?.size < range.end => Ok(Some(Bytes::new())),
+                Err(_) if self.objects.head(&path).await.is_ok_and(|it| it.size < range.end) => Ok(Some(Bytes::new())),
                 read => read,
             }
         };
@@ -219,19 +228,38 @@ impl Store {
                 Ok(read) => return Ok(read),
                 Err(error) => error,
             };
-            let label = self.path(LABEL);
-            let is_label_read = self
-                .persist_for(Patience { failing: Duration::ZERO, ..patience }, || self.fetch(&label, None))
-                .await
-                .is_ok();
+            let is_label_read = self.is_answering(patience).await;
             if !is_label_read {
-                let waited_for = self.persist(|| async { if_found(self.fetch(&label, None).await) }).await?;
-                ensure!(waited_for.is_some(), "{} has lost its {LABEL}", self.address);
+                self.persist(|| self.check_identity()).await?;
             } else if was_label_read && !is_busy(&error) {
                 return Err(self.damaged(name, &format!("stays unreadable: {error:#}")));
             }
             was_label_read = is_label_read;
         }
+    }
+
+    /// Runs `read`, which checks what it fetches. A proxy's page fails any such check. So damage is believed only if a second
+    /// reading finds it too, and the target shows its label both before and after that.
+    pub async fn confirming<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> Result<T> {
+        let is_damage = |read: &Result<T>| read.as_ref().is_err_and(|error| error.is::<Damaged>());
+        let first = read().await;
+        // Each request to a folder is made between two readings of its label anyway.
+        if !is_damage(&first) || self.folder.is_some() {
+            return first;
+        }
+        for _ in 0..CONFIRMATIONS_MAX {
+            self.persist(|| self.check_identity()).await?;
+            let again = read().await;
+            if !is_damage(&again) || self.is_answering(self.patience).await {
+                return again;
+            }
+        }
+        bail!("cannot use {}: {NOT_GENUINE} keeps coming", self.address)
+    }
+
+    /// Whether the target itself answers at the first try.
+    async fn is_answering(&self, patience: Patience) -> bool {
+        self.persist_for(Patience { failing: Duration::ZERO, ..patience }, || self.check_identity()).await.is_ok()
     }
 
     async fn fetch(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes, Error> {
@@ -307,8 +335,8 @@ impl Store {
     }
 
     /// Some servers ignore the condition on a write, and the catalog's compare-and-swap would then be none.
-    pub async fn check_refuses_to_overwrite(&self, name: &str, content: Bytes) -> Result<()> {
-        let path = self.path(name);
+    pub async fn check_refuses_to_overwrite(&self) -> Result<()> {
+        let (path, content) = (self.path(LABEL), self.label.get().context("the target is not open")?);
         let is_refused = self.persist(|| async {
             match self.objects.put_opts(&path, content.clone().into(), PutMode::Create.into()).await {
                 Err(Error::AlreadyExists { .. }) => Ok(true),
@@ -333,37 +361,68 @@ impl Store {
         _ = self.label.set(label);
     }
 
-    /// Its disk may have been unmounted, or another put in its place.
+    /// A folder's disk may have been unmounted, or another put in its place.
     async fn check_mounted(&self) -> Result<(), Error> {
-        let (TargetAddress::Folder(_), Some(expected)) = (&self.address, self.label.get()) else { return Ok(()) };
-        match if_found(self.fetch(&self.path(LABEL), None).await)? {
-            Some(label) if label == *expected => Ok(()),
+        if self.folder.is_some() { self.check_identity().await } else { Ok(()) }
+    }
+
+    /// Fails unless the target shows its label. Until that is known, it is enough that S3 itself answers.
+    async fn check_identity(&self) -> Result<(), Error> {
+        let Some(expected) = self.label.get() else {
+            let Some(bucket) = &self.bucket else { return Ok(()) };
+            return self.list_page(bucket, "", None).await.map(drop);
+        };
+        let for_now = |why: String| Err(passing(std::io::Error::other(why)));
+        match (if_found(self.fetch(&self.path(LABEL), None).await)?, &self.folder) {
+            (Some(label), _) if label == *expected => Ok(()),
             // It may be there to stay, so this is not waited out.
-            Some(_) => Err(Error::Precondition {
+            (Some(_), Some(_)) => Err(Error::Precondition {
                 path: LABEL.to_owned(),
                 source: "it is now that of another target; mount the right disk, and run this again".into(),
             }),
-            None => Err(passing(std::io::Error::other(format!("it now has no {LABEL}; mount its disk")))),
+            (None, Some(_)) => for_now(format!("it now has no {LABEL}; mount its disk")),
+            (Some(_), None) => for_now(format!("{NOT_GENUINE}, or another target's, came for {LABEL}")),
+            (None, None) => {
+                Err(Error::Precondition { path: LABEL.to_owned(), source: "the target has lost it".into() })
+            }
         }
     }
 
+    /// Each page of a bucket's listing is a request of its own, with its own retries and timeout.
     pub async fn list(&self, prefix: &str) -> Result<Children> {
-        if let Some(top) = &self.folder {
+        let Some(bucket) = &self.bucket else {
             let list = || async {
-                let folder = top.join(prefix);
+                let folder = self.folder.as_ref().expect("a target is a bucket or a folder").join(prefix);
                 tokio::task::spawn_blocking(move || list_folder(folder)).await.map_err(passing)?.map_err(passing)
             };
             return self.persist(list).await;
-        }
-        let path = self.path(prefix);
-        let found = self.persist(|| self.objects.list_with_delimiter(Some(&path))).await?;
+        };
+        let (path, mut children, mut token) = (self.path(prefix), Children::default(), None);
         let name = |path: &Path| path.filename().map(str::to_owned);
-        // Consoles make a folder as an empty object that is named like it.
-        let objects = found.objects.iter().filter(|object| object.location != path);
-        Ok(Children {
-            objects: objects.filter_map(|object| name(&object.location)).collect(),
-            folders: found.common_prefixes.iter().filter_map(name).collect(),
-        })
+        loop {
+            let page = self.persist(|| self.list_page(bucket, prefix, token.clone())).await?;
+            // Consoles make a folder as an empty object that is named like it.
+            let objects = page.result.objects.iter().filter(|object| object.location != path);
+            children.objects.extend(objects.filter_map(|object| name(&object.location)));
+            children.folders.extend(page.result.common_prefixes.iter().filter_map(name));
+            let next = page.page_token.filter(|token| !token.is_empty());
+            if next.is_none() {
+                return Ok(children);
+            }
+            ensure!(next != token, "cannot use {}: its listing of {prefix} repeats a page", self.address);
+            token = next;
+        }
+    }
+
+    async fn list_page(
+        &self,
+        bucket: &AmazonS3,
+        prefix: &str,
+        page_token: Option<String>,
+    ) -> Result<PaginatedListResult, Error> {
+        let prefix = Some(format!("{}/", self.path(prefix))).filter(|prefix| prefix != "/");
+        let options = PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+        bucket.list_paginated(prefix.as_deref(), options).await
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
@@ -473,15 +532,29 @@ pub fn is_full(error: &anyhow::Error) -> bool {
     words.iter().any(|words| error.to_string().contains(words))
 }
 
-/// Whether the server has asked for patience, which says nothing of the object.
+/// Whether the server has asked for patience, or a proxy has answered for it. Neither says anything of the object.
 fn is_busy(error: &anyhow::Error) -> bool {
-    ["503 Service Unavailable", "429 Too Many Requests"].iter().any(|words| error.to_string().contains(words))
+    ["503 Service Unavailable", "429 Too Many Requests", NOT_GENUINE]
+        .iter()
+        .any(|words| error.to_string().contains(words))
 }
 
 /// The library sorts a listing's errors into no kinds, so those are known by S3's codes.
 fn may_pass(error: &Error) -> bool {
-    let lasting = ["NoSuchBucket", "AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "Permission denied"];
-    matches!(error, Error::Generic { .. }) && !lasting.iter().any(|code| error.to_string().contains(code))
+    const LASTING: [&str; 8] = [
+        "NoSuchBucket",
+        "AccessDenied",
+        "InvalidAccessKeyId",
+        "SignatureDoesNotMatch",
+        "ExpiredToken",
+        "InvalidToken",
+        "TokenRefreshRequired",
+        "Permission denied",
+    ];
+    let text = error.to_string();
+    // This is all that a HEAD says of an expired token, since its answer has no body.
+    let is_bad_head = text.contains("performing HEAD") && text.contains("400 Bad Request");
+    matches!(error, Error::Generic { .. }) && !is_bad_head && !LASTING.iter().any(|code| text.contains(code))
 }
 
 fn passing(error: impl std::error::Error + Send + Sync + 'static) -> Error {
@@ -564,6 +637,87 @@ mod tests {
         assert_eq!(store.await.get_range("pack", 0..99).await.unwrap().unwrap().len(), 99);
     }
 
+    fn reply(stream: &mut TcpStream, status: &str, body: &str) {
+        let head = format!(
+            "Connection: close\r\nETag: e\r\nLast-Modified: Sat, 09 Jan 2027 00:00:00 GMT\r\nContent-Length: {}",
+            body.len()
+        );
+        _ = write!(stream, "HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}");
+    }
+
+    /// A page of a listing with one object.
+    fn page(key: &str, rest: &str) -> String {
+        let object = format!("<Key>{key}</Key><Size>0</Size><LastModified>2027-01-09T00:00:00Z</LastModified>");
+        format!("<ListBucketResult><Contents>{object}</Contents>{rest}</ListBucketResult>")
+    }
+
+    const PATIENT: Patience = Patience { failing: Duration::MAX, silent: Duration::MAX };
+    const PROXYS_PAGE: &str = "<html><body><p>Back soon</p></body></html>";
+    const COMPLETE: &str = "<IsTruncated>false</IsTruncated>";
+
+    #[tokio::test]
+    async fn each_page_of_a_listing_is_asked_for_until_s3_itself_has_given_it_whole() {
+        let cut = "<IsTruncated>true</IsTruncated>";
+        let first = page("top/a", &format!("{cut}<NextContinuationToken>a</NextContinuationToken>"));
+        let mut answers =
+            [PROXYS_PAGE.to_owned(), page("top/a", cut), first, PROXYS_PAGE.to_owned(), page("top/b", COMPLETE)]
+                .into_iter()
+                .enumerate();
+        let store = bucket(PATIENT, move |request, stream| {
+            let (number, body) = answers.next().unwrap();
+            assert_eq!(request.contains("continuation-token=a"), number > 2);
+            reply(stream, "200 OK", &body);
+        });
+        assert_eq!(store.await.list("top").await.unwrap().objects, ["a", "b"]);
+    }
+
+    #[tokio::test]
+    async fn an_object_is_missing_only_if_s3_itself_says_so() {
+        for (body, is_missing) in [("no route", false), ("<Error><Code>NoSuchKey</Code></Error>", true)] {
+            let store = bucket(HASTY, move |_, stream| reply(stream, "404 Not Found", body)).await;
+            assert_eq!(store.get_range("pack", 0..9).await.is_ok_and(|it| it.is_none()), is_missing);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_page_in_place_of_an_object_is_damage_only_while_the_label_is_served() {
+        for is_damaged in [false, true] {
+            let mut requests = 0;
+            let store = bucket(PATIENT, move |request, stream| {
+                requests += 1;
+                let body = match request.contains(LABEL) {
+                    true if is_damaged || requests > 2 => "label",
+                    false if !is_damaged && requests > 2 => "sound",
+                    _ => PROXYS_PAGE,
+                };
+                reply(stream, "200 OK", body);
+            })
+            .await;
+            store.expect_label("label".into());
+            let read = || async {
+                ensure!(
+                    store.get("catalog/1").await?.is_some_and(|it| it == "sound"),
+                    store.damaged("catalog/1", "is wrong")
+                );
+                Ok(())
+            };
+            assert_eq!(
+                store.confirming(read).await.map_err(|it| it.is::<Damaged>()),
+                if is_damaged { Err(true) } else { Ok(()) }
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn an_expired_token_is_not_waited_out() {
+        let mut is_first = true;
+        let store = bucket(PATIENT, move |_, stream| match std::mem::take(&mut is_first) {
+            true => reply(stream, "400 Bad Request", "<Error><Code>ExpiredToken</Code></Error>"),
+            false => serve(stream, None),
+        });
+        assert!(store.await.get_range("pack", 0..99).await.unwrap_err().to_string().contains("ExpiredToken"));
+    }
+
     #[tokio::test]
     async fn the_marker_of_a_folder_is_not_in_it() {
         let store = bucket(HASTY, |_, stream| {
@@ -572,7 +726,11 @@ mod tests {
                     "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2027-01-09T00:00:00Z</LastModified></Contents>"
                 )
             };
-            let page = format!("<ListBucketResult>{}{}</ListBucketResult>", object("top/"), object("top/file"));
+            let page = format!(
+                "<ListBucketResult><IsTruncated>false</IsTruncated>{}{}</ListBucketResult>",
+                object("top/"),
+                object("top/file")
+            );
             _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{page}", page.len());
         });
         assert_eq!(store.await.list("top").await.unwrap().objects, ["file"]);
@@ -588,7 +746,9 @@ mod tests {
                 labels += u32::from(is_label);
                 serve(stream, (!is_label && labels < labels_until_mended).then_some(status));
             });
-            let read = store.await.judging_after(HASTY).await.unwrap().get_range("pack", 0..99).await;
+            let store = store.await;
+            store.expect_label(" ".repeat(99).into());
+            let read = store.judging_after(HASTY).await.unwrap().get_range("pack", 0..99).await;
             assert_eq!(read.map(drop).map_err(|it| it.is::<Damaged>()), if is_damaged { Err(true) } else { Ok(()) });
         }
     }
