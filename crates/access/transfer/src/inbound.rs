@@ -16,6 +16,7 @@ use crate::compare::have_same_bytes;
 use crate::facts::{Facts, Storage};
 use crate::listing::Listing;
 use crate::local::LocalTree;
+use crate::storage::if_seen;
 use crate::stored::StoredTree;
 use crate::tree::{
     CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join, split,
@@ -23,12 +24,15 @@ use crate::tree::{
 
 /// A file up to this long is read in one piece, together with the others of its batch.
 const CHUNK_BYTES: u64 = 4 << 20;
+const SET_GROUP_ID: u16 = 0o2000;
 
 pub struct StoredDestination {
     pub client: Client,
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
+    /// Whether the top of an import lies in a set-group-id folder.
+    pub inherits_group: bool,
     /// The transactions that were begun, less those that are known to have changed nothing.
     pub possible_commits: AtomicU64,
     pub progress: ProgressBar,
@@ -44,7 +48,27 @@ pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
     CopyAttributes::new(original, keeps_owner, user.superuser || user.is_in(&original.group))
 }
 
-/// The same for something from a snapshot.
+/// The same below a set-group-id folder. A folder gets that bit. The copy keeps the group that it inherits, unless the original's
+/// group makes a difference to somebody's rights: another could then let in people whom the original keeps out.
+fn inheriting_stamp(user: &User, original: &Facts) -> CopyAttributes {
+    let mut stamp = stamp_by(user, original);
+    let has_groups_rights = original.mode >> 3 & 0o7 != original.mode & 0o7;
+    stamp.group = stamp.group.filter(|_| has_groups_rights || original.mode & SET_GROUP_ID != 0);
+    stamp.mode |= if original.kind == Kind::Dir { SET_GROUP_ID } else { 0 };
+    stamp
+}
+
+/// Whether what is made at `path` inherits a group. Missing folders above it will pass on what they inherit.
+pub async fn inherits_group(files: &Files, path: &FsPath) -> Result<bool> {
+    for folder in std::iter::successors(path.clone().without_final_slash().parent(), FsPath::parent) {
+        if let Some(stat) = if_seen(files.stat(&folder).await)? {
+            return Ok(stat.mode & SET_GROUP_ID != 0);
+        }
+    }
+    Ok(false)
+}
+
+/// The same as [`stamp_by`] for something from a snapshot.
 pub fn stamp_with_storage(user: &User, original: &Facts, floor: Storage) -> CopyAttributes {
     let Storage { copies, coding } = original.storage.raised_to(floor);
     CopyAttributes { copies: Some(copies), coding: Some(coding), ..stamp_by(user, original) }
@@ -127,6 +151,7 @@ impl DestinationTree for StoredDestination {
 impl StoredDestination {
     pub fn stamp(&self, original: &Facts) -> CopyAttributes {
         match self.origin {
+            Origin::Local(_) if self.inherits_group => inheriting_stamp(&self.user, original),
             Origin::Local(_) => stamp_by(&self.user, original),
             Origin::Snapshot { floor, .. } => stamp_with_storage(&self.user, original, floor),
         }

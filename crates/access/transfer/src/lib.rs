@@ -10,6 +10,7 @@
 //! | `mirror` | comparing them, many folders at once |
 //! | `compare` | comparing the bytes of files whose sizes and times are equal |
 //! | `local`, `accounts` | a tree on this machine, and the names of its owners |
+//! | `acl` | the mode that stands in for a local ACL |
 //! | `stored` | a tree in pactfs |
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
@@ -20,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod accounts;
+mod acl;
 mod compare;
 mod drafts;
 mod facts;
@@ -47,9 +49,10 @@ use pactfs_types::op::{Detail, Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
 use pactfs_types::{Error, FsPath, InodeId, User};
 
 use crate::accounts::LocalAccounts;
+pub use crate::acl::mode_without_acl;
 use crate::facts::Storage;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, stamp_with_storage};
+use crate::inbound::{Origin, StoredDestination, attribute_change, inherits_group, stamp_with_storage};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
@@ -83,6 +86,7 @@ pub async fn import(
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
+        inherits_group: inherits_group(client, path).await?,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };
@@ -133,6 +137,7 @@ pub async fn revive_tree(
         tree,
         origin,
         user,
+        inherits_group: false,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };

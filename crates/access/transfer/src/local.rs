@@ -14,6 +14,7 @@ use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
 use crate::accounts::{Database, LocalAccounts};
+use crate::acl::{mode_without_acl, mode_without_acl_in};
 use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
 use crate::tree::{SourceTree, TreeFolder, join, split};
@@ -25,13 +26,15 @@ pub struct LocalTree {
     top: Arc<File>,
     top_path: Arc<PathBuf>,
     pub accounts: Arc<LocalAccounts>,
+    /// Whether listings give each mode as its copy is to have it, [without any ACL](crate::acl).
+    is_source: bool,
 }
 
 impl LocalTree {
     pub fn open(path: &Path) -> Result<Self> {
         let top = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         ensure!(top.metadata()?.is_dir(), "{} is not a folder; `put` and `get` copy one file", path.display());
-        Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default() })
+        Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default(), is_source: true })
     }
 
     pub fn open_or_make(path: &Path, accounts: LocalAccounts) -> Result<Self> {
@@ -40,7 +43,7 @@ impl LocalTree {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                 bail!("cannot make {}: {error}", path.display())
             }
-            _ => Ok(Self { accounts: accounts.into(), ..Self::open(path)? }),
+            _ => Ok(Self { accounts: accounts.into(), is_source: false, ..Self::open(path)? }),
         }
     }
 
@@ -93,8 +96,11 @@ impl LocalTree {
                 continue;
             }
             let describe = || {
-                let stat = statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
+                let mut stat = statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
                 let is_link = FileType::from_raw_mode(stat.st_mode) == FileType::Symlink;
+                if self.is_source && !is_link {
+                    stat.st_mode = mode_without_acl_in(&folder, name, stat.st_mode)?;
+                }
                 let target = is_link.then(|| readlinkat(&folder, name, Vec::new())).transpose()?;
                 let not_utf8 = "names and links in pactfs must be UTF-8; rename it";
                 let target = target.map(|target| target.into_string()).transpose().ok().context(not_utf8)?;
@@ -103,7 +109,11 @@ impl LocalTree {
             let (name, facts) = describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?;
             entries.push(name, facts);
         }
-        Ok(Listing { itself: self.facts(&fstat(&folder)?, None)?, entries })
+        let mut stat = fstat(&folder)?;
+        if self.is_source {
+            stat.st_mode = mode_without_acl(&folder, stat.st_mode)?;
+        }
+        Ok(Listing { itself: self.facts(&stat, None)?, entries })
     }
 
     fn facts(&self, stat: &Stat, target: Option<String>) -> Result<Facts> {

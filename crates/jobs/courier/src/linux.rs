@@ -15,6 +15,7 @@ const SOCKET: usize = 41;
 const CONNECT: usize = 42;
 const SENDMSG: usize = 46;
 const EXECVE: usize = 59;
+const GETXATTR: usize = 191;
 const EXIT_GROUP: usize = 231;
 
 pub const EPIPE: usize = 32;
@@ -134,6 +135,7 @@ impl Fd {
     }
 
     /// With its mode and time, as five words. It looks first, since merely opening a pipe or a device has effects.
+    /// A file with an ACL is left to the full program, since its mode does not say who may read it.
     pub fn open_regular(path: &[u8]) -> Option<(Self, [[u8; 4]; 5])> {
         let path = path.last().filter(|last| **last == 0).map(|_| path.as_ptr() as usize)?;
         let mut status = MaybeUninit::<[u32; 36]>::uninit();
@@ -142,6 +144,9 @@ impl Fd {
             call(STAT, [path, status.as_mut_ptr() as usize, 0, 0]).ok()?;
             let status = status.assume_init_ref();
             let mode = Some(status[6]).filter(|mode| mode & 0o170_000 == 0o100_000)?;
+            if call(GETXATTR, [path, c"system.posix_acl_access".as_ptr() as usize, 0, 0]).is_ok() {
+                return None;
+            }
             let kept = [mode, status[22], status[23], status[24], status[25]];
             Some((Self(call(OPEN, [path, CLOEXEC, 0, 0]).ok()?), kept.map(u32::to_le_bytes)))
         }

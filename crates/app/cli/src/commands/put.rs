@@ -14,6 +14,7 @@ use bytes::Bytes;
 use clap::Args;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Courier, Files};
+use pactfs_transfer::mode_without_acl;
 use pactfs_types::op::{AttributeChange, IfExists, Op, WriteAt};
 use pactfs_types::{Error, FsPath};
 use rustix::fs::FileType;
@@ -69,8 +70,8 @@ impl Preserved {
         Self { mode: mode as u16 & bits, mtime_ns: mtime.saturating_mul(1_000_000_000).saturating_add(mtime_nsec) }
     }
 
-    fn of(metadata: &fs::Metadata) -> Self {
-        Self::new(metadata.mode(), metadata.mtime(), metadata.mtime_nsec())
+    fn of(file: &File, metadata: &fs::Metadata) -> io::Result<Self> {
+        Ok(Self::new(mode_without_acl(file, metadata.mode())?, metadata.mtime(), metadata.mtime_nsec()))
     }
 
     /// Sets the time, and for a folder also a mode that would have kept us from filling it.
@@ -211,7 +212,7 @@ fn survey(tree: &LocalTree, top: &Path, path: &FsPath) -> Result<Vec<(FsPath, It
     let (mut items, mut ends) = (Vec::new(), Vec::new());
     let mut unseen = vec![(top.to_owned(), path.clone())];
     while let Some((local, path)) = unseen.pop() {
-        let list = |folder: File| Ok((Preserved::of(&folder.metadata()?), names_in(&folder)?, folder));
+        let list = |folder: File| Ok((Preserved::of(&folder, &folder.metadata()?)?, names_in(&folder)?, folder));
         let (kept, names, folder) =
             tree.open_below(&local).and_then(list).map_err(|error| unreadable(&local, error))?;
         items.push((path.clone(), Item::Folder(kept)));
@@ -244,7 +245,8 @@ fn open_surveyed(tree: &LocalTree, local: &Path) -> io::Result<(File, Preserved)
         return Err(io::Error::other("it is no longer a file"));
     }
     file.rewind()?;
-    Ok((file, Preserved::of(&metadata)))
+    let kept = Preserved::of(&file, &metadata)?;
+    Ok((file, kept))
 }
 
 #[derive(Args)]
