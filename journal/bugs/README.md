@@ -409,9 +409,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-counts-own-output-through-link](job-counts-own-output-through-link.md) | A job took in its own earlier output if a link lay on either path |
 | [job-escapes-pactfs-run](job-escapes-pactfs-run.md) | A job started under `run` stayed outside its transaction |
 | [job-fails-if-its-old-output-changes-group](job-fails-if-its-old-output-changes-group.md) | A job fails if its old output is given to another group meanwhile |
-| [job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file](job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file.md) | A job is stale by a later job's `chmod` of a file that it read in a snapshot (open) |
+| [job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file](job-is-stale-by-a-later-jobs-chmod-of-a-snapshots-file.md) | A job is stale by a later job's `chmod` of a file that it read in a snapshot |
 | [job-is-stale-by-its-own-chmod-behind-a-link-or-rename](job-is-stale-by-its-own-chmod-behind-a-link-or-rename.md) | A job was stale by its own `chmod` behind a link or a rename |
-| [job-is-stale-by-its-own-chmod-behind-a-replaced-link](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) | A job is stale by its own `chmod` behind a link that was made afresh (open) |
+| [job-is-stale-by-its-own-chmod-behind-a-replaced-link](job-is-stale-by-its-own-chmod-behind-a-replaced-link.md) | A job is stale by its own `chmod` behind a link that was made afresh |
 | [job-is-stale-by-its-own-chmod-of-a-snapshots-file](job-is-stale-by-its-own-chmod-of-a-snapshots-file.md) | A job was stale by its own `chmod` of a file that it had read in a snapshot |
 | [job-list-shows-others-outputs](job-list-shows-others-outputs.md) | `job list` showed where other users' jobs write |
 | [job-logs-calls-a-map-and-its-duplicate-committed](job-logs-calls-a-map-and-its-duplicate-committed.md) | `job logs` shows both a map and its duplicate as committed |
@@ -419,10 +419,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [job-logs-lose-committed-attempts](job-logs-lose-committed-attempts.md) | `job logs` lacked attempts that had committed |
 | [job-misses-a-mode-of-a-file-that-it-removed](job-misses-a-mode-of-a-file-that-it-removed.md) | A job stayed up to date after another's `chmod` of a file that it then removed |
 | [job-misses-anothers-chmod-of-a-file-it-made](job-misses-anothers-chmod-of-a-file-it-made.md) | A job stayed up to date though a task saw another's mode on a file that the job made |
-| [job-misses-links-and-copies-that-are-set-back](job-misses-links-and-copies-that-are-set-back.md) | A job misses links and copies that change only while it runs (open) |
+| [job-misses-links-and-copies-that-are-set-back](job-misses-links-and-copies-that-are-set-back.md) | A job misses links and copies that change only while it runs |
 | [job-misses-new-link-count-and-snapshot-rights](job-misses-new-link-count-and-snapshot-rights.md) | A job stayed up to date after a new hard link, or a new mode of what it read in a snapshot |
 | [job-misses-rights-behind-a-link-in-a-snapshot](job-misses-rights-behind-a-link-in-a-snapshot.md) | A job stayed up to date after new rights to what a link in a snapshot leads to |
-| [job-misses-rights-that-are-set-back-in-a-snapshot](job-misses-rights-that-are-set-back-in-a-snapshot.md) | A job misses rights in a snapshot that change between two reads of one task (open) |
+| [job-misses-rights-that-are-set-back-in-a-snapshot](job-misses-rights-that-are-set-back-in-a-snapshot.md) | A job misses rights in a snapshot that change between two reads of one task |
 | [job-of-a-million-lines-is-refused](job-of-a-million-lines-is-refused.md) | A job of exactly 1,000,000 lines was refused |
 | [job-output-ignores-set-copies](job-output-ignores-set-copies.md) | A job's output ignored its folder's number of copies |
 | [job-that-changes-its-data-cannot-resume](job-that-changes-its-data-cannot-resume.md) | A job that changes what its tasks read through `data` cannot be finished by `job resume` |
@@ -496,7 +496,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lockf-beside-a-flock-undoes-a-commands-write](lockf-beside-a-flock-undoes-a-commands-write.md) | An `fcntl` lock reloaded a file beneath an exclusive `flock` |
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none (open) |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
-| [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` (open) |
+| [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
 | [long-read-fails-on-slow-link](long-read-fails-on-slow-link.md) | A long read over a slow link failed while bytes were arriving |
@@ -579,8 +579,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-client-stops-pruning-metadata-backups](old-client-stops-pruning-metadata-backups.md) | An older command stops pruning backups of the metadata |
 | [old-datanode-folder-is-touched](old-datanode-folder-is-touched.md) | An old data folder was accepted, or was changed before it was refused |
 | [old-import-hides-lost-store](old-import-hides-lost-store.md) | A namenode that had once given up its store threw its log away when it lost the next |
-| [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete (open) |
-| [old-job-is-stale-beside-a-newer-output](old-job-is-stale-beside-a-newer-output.md) | A job from before format 5 is stale once another has published beside it (open) |
+| [old-incomplete-record-stays-up-to-date](old-incomplete-record-stays-up-to-date.md) | A record of reads from before format 7 is taken for complete |
+| [old-job-is-stale-beside-a-newer-output](old-job-is-stale-beside-a-newer-output.md) | A job from before format 5 is stale once another has published beside it |
 | [old-job-that-ships-an-empty-folder-is-refused](old-job-that-ships-an-empty-folder-is-refused.md) | An unchanged job of 0.6.0's that ships an empty folder was "a different job" |
 | [old-mounts-disjoint-writes-conflict](old-mounts-disjoint-writes-conflict.md) | Transactions' mounts of 0.4.0 conflict over different parts of one file, once the coordinator is upgraded |
 | [old-namenode-after-a-restore](old-namenode-after-a-restore.md) | After a restore, one namenode on its old disk stops a cold start |
@@ -590,7 +590,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [old-tombstones-fill-the-namenodes](old-tombstones-fill-the-namenodes.md) | Deleting a snapshot of long links that 0.6.0 removed can fill small namenodes (open) |
 | [older-backups-overtake-newer-namenode](older-backups-overtake-newer-namenode.md) | A namenode's newer commits were replaced, if the others were restored from backups and had run far past it |
 | [older-exception-saves-half-a-text-file](older-exception-saves-half-a-text-file.md) | An older exception saved half a file beneath another's text layer |
-| [older-job-stays-up-to-date-with-a-new-empty-folder](older-job-stays-up-to-date-with-a-new-empty-folder.md) | An older job stays up to date when a shipped folder gains an empty one (open) |
+| [older-job-stays-up-to-date-with-a-new-empty-folder](older-job-stays-up-to-date-with-a-new-empty-folder.md) | An older job stays up to date when a shipped folder gains an empty one |
 | [older-rows-delete-newer-blocks](older-rows-delete-newer-blocks.md) | Namenodes that serve older rows had the newer blocks deleted |
 | [one-bad-read-stops-repair-for-good](one-bad-read-stops-repair-for-good.md) | One failed read of a block's last copy stopped its repair for good |
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
@@ -680,7 +680,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
 | [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` leaves out a partition that is a link (open) |
-| [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten (open) |
+| [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten |
 | [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at a late writable mapping gets `SIGBUS` (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
@@ -791,7 +791,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [resumed-dependent-enters-closed-queue](resumed-dependent-enters-closed-queue.md) | A resumed dependent entered a closed queue |
 | [resumed-halved-restore-gives-wrong-times](resumed-halved-restore-gives-wrong-times.md) | A restore that was resumed within a split round gave wrong times |
 | [resumed-job-is-stale-at-once](resumed-job-is-stale-at-once.md) | A resumed job can be called stale as soon as it has published |
-| [resumed-job-is-stale-by-its-own-chmod](resumed-job-is-stale-by-its-own-chmod.md) | A resumed job is stale by its own `chmod` (open) |
+| [resumed-job-is-stale-by-its-own-chmod](resumed-job-is-stale-by-its-own-chmod.md) | A resumed job is stale by its own `chmod` |
 | [resumed-jobs-use-up-reserve](resumed-jobs-use-up-reserve.md) | A user could use up the namenodes' reserve by resuming a job that kept failing |
 | [resumed-listing-shows-own-names](resumed-listing-shows-own-names.md) | After `job resume`, a listing through `data` shows names that the job has added |
 | [resumed-restore-of-a-pruned-point-takes-the-newest](resumed-restore-of-a-pruned-point-takes-the-newest.md) | A restore that is run again after its point was pruned takes the newest |

@@ -1,4 +1,4 @@
-# A record of reads from before format 7 is taken for complete (open)
+# A record of reads from before format 7 is taken for complete
 
 **Showed.** Release 0.4.0 published a job whose task had missed `/out/exclude` before `/out` existed. After an upgrade that file was made, and the job stayed up to date.
 
@@ -14,6 +14,8 @@ outdate every job of the last release that looked at a file of its own. These re
 
 An independent reading suggests comparing with the position of the job's end instead, or filling in the counts when the upgrade is finalized. Neither has been tried.
 
-**Test.** `a_record_without_modes_proves_nothing_once_a_mode_has_changed`, and [a script](../../bugs/open/old-incomplete-record-stays-up-to-date) for what is left.
+**Ended in 0.8.0.** [A job is now judged by versions](../up-to-date-by-version.md). A record of reads from before format 8 proves nothing.
+
+**Test.** `a_record_of_reads_from_an_older_format_proves_nothing_but_still_lets_its_job_resume`.
 
 **Found by.** An independent test of jobs.

@@ -1,4 +1,4 @@
-# An older job stays up to date when a shipped folder gains an empty one (open)
+# An older job stays up to date when a shipped folder gains an empty one
 
 **Showed.** After an upgrade, an empty folder was added to one that a job of 0.6.0's ships. `job run` said that it was up to date, and `--again` gave another answer.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried. Matching with them refuses every unchanged job that ships one, such as a git checkout.
 
-**Test.** [A script](../../bugs/open/older-job-stays-up-to-date-with-a-new-empty-folder).
+**Ended in 0.8.0.** Such a job gets "cannot tell" while what it ships has an empty folder.
+
+**Test.** `a_job_from_before_empty_folders_were_shipped_is_up_to_date_only_while_it_has_none`.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

@@ -1,4 +1,4 @@
-# A look that climbs out of a missing folder is forgotten (open)
+# A look that climbs out of a missing folder is forgotten
 
 **Showed.** A task looked for `/results/../exclude` while `/results` was missing. Publication made that folder, somebody made `/exclude`, and the job stayed up to date.
 
@@ -15,6 +15,8 @@ The output is just what the job would have printed had `/exclude` come first, si
 **That argument covers only what the kernel sends.** An independent test told the two calls apart by reading the blocked thread's system call and memory from `/proc`.
 That takes the right to trace it and no cached answer, and has not been built.
 
-**Test.** `bugs/open/read-that-climbs-out-of-a-missing-folder-is-forgotten`.
+**Ended in 0.8.0.** [A job is now judged by versions](../up-to-date-by-version.md). One that missed a name and then made it gets "cannot tell".
+
+**Test.** `a_job_that_missed_a_folder_which_publication_makes_is_not_up_to_date`.
 
 **Found by.** An independent test of jobs.

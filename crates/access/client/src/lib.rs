@@ -87,7 +87,6 @@ pub use data::folders::opening::CachedFile;
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;
-pub use join::snapshot_rights::{rights_digest, rights_probe};
 // For a worker's other socket, which also serves programs that it does not trust.
 pub use join::settlers::Settler;
 pub use join::sharing::Sharing;

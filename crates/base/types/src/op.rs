@@ -345,9 +345,9 @@ pub enum Op {
         follow: bool,
         fields: Fields,
     },
-    /// Fails as invalid if what has this name has been made or given any attribute after that position, or is a folder that has
-    /// been moved. Since format 7.
-    ExpectAttributesSince {
+    /// Fails as invalid if this name, or what has it, has been written in any way after that position. The names in a folder do
+    /// not count. That cannot be validated, so the transaction can no longer write.
+    ExpectUnchangedSince {
         path: FsPath,
         since: Position,
     },
@@ -390,7 +390,7 @@ impl Op {
                 | Self::HasRead { .. }
                 | Self::Find { .. }
                 | Self::DeadEnd { .. }
-                | Self::ExpectAttributesSince { .. }
+                | Self::ExpectUnchangedSince { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
                 | Self::Revalidate { .. }

@@ -1,4 +1,4 @@
-//! The rows that a task has read and written, with their values. A job is up to date while nobody else has changed those.
+//! The rows that a task has read and written, with their values. They tell whether its job may be resumed, and is up to date.
 //!
 //! Rows are named by inode and not by path, so links, `..` and moves have been resolved by whoever did the reading. Rows of
 //! permissions, and all that lies in the jobs' own folder, are left out. Since format 2.
@@ -6,11 +6,9 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::coding::Coding;
 use crate::kind::Kind;
 use crate::{FsPath, InodeId, Position, TxnId, wire};
 
@@ -46,22 +44,21 @@ pub enum ReadRow {
     Note(InodeId, u64),
     /// The snapshot of this name or else all of users' snapshots, and the digest of their positions by name.
     Snapshots(Option<String>, u64),
-    /// Of each file or folder that the reader has looked at or changed. Since format 6.
+    /// Since format 6. It is [obsolete](Self::is_obsolete), as are the next three.
     Attributes(AttributesRow),
-    /// The snapshot at which the reader found those attributes. Since format 7.
+    /// Since format 7.
     Began(Position),
-    /// What the reader has done to an older inode's count of links, and the [`storage_digest`] that it has given it, if any.
     /// Since format 7.
     Counts { inode: InodeId, links_gained: i64, storage: Option<u64> },
-    /// The digest of what today's permissions let the reader do at a path in a named snapshot. Since format 7.
+    /// Since format 7.
     SnapshotRights { snapshot: String, path: FsPath, rights: u64 },
     /// The absolute target of a link that it has made. It is for its worker, and no part of a record. Since format 7.
     LinkTarget(String),
-    /// It has removed a tree that it had made, or one in a job's folder. Nobody can count the links that went with that. Since format 7.
+    /// Since format 7. It is obsolete too.
     UncountedTree,
 }
 
-/// The [`attributes_digest`] that a transaction found, or 0 if it made the inode, and the one that it left. Since format 6.
+/// Digests of an inode's attributes, which only the records of formats 6 and 7 have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributesRow {
     pub inode: InodeId,
@@ -108,20 +105,6 @@ pub enum InodeChange {
     Bytes,
 }
 
-/// Of a mode, an owner and a group.
-pub fn permissions_digest(mode: u16, owner: &str, group: &str) -> Wrapping<u64> {
-    Wrapping(digest(&(mode, owner, group)))
-}
-
-/// Adds to a [`permissions_digest`] the extended attributes, if the user may read any.
-pub fn attributes_digest(permissions: Wrapping<u64>, xattrs: &BTreeMap<String, Bytes>) -> Wrapping<u64> {
-    permissions + Wrapping(if xattrs.is_empty() { 0 } else { digest(xattrs) })
-}
-
-pub fn storage_digest(copies: u8, coding: Coding) -> u64 {
-    digest(&(copies, coding))
-}
-
 pub fn digest(value: &impl Serialize) -> u64 {
     xxh3_64(&wire::encode(value))
 }
@@ -133,6 +116,18 @@ pub fn listing_share(name: &str, kind: Kind) -> Wrapping<u64> {
 impl ReadRow {
     pub fn snapshots(wanted: Option<String>, positions: impl IntoIterator<Item = (String, Position)>) -> Self {
         Self::Snapshots(wanted, digest(&BTreeMap::from_iter(positions)))
+    }
+
+    /// Whether only the records of releases before 0.8.0 have it. Those compared attributes by value.
+    pub fn is_obsolete(&self) -> bool {
+        matches!(
+            self,
+            Self::Attributes(_)
+                | Self::Began(_)
+                | Self::Counts { .. }
+                | Self::SnapshotRights { .. }
+                | Self::UncountedTree
+        )
     }
 
     /// About how much memory it takes.

@@ -1,7 +1,7 @@
-//! A plain model of "a job is up to date while nobody else has changed a row that its tasks read", and of `data`.
+//! A plain model of when a job may be resumed, of when it is up to date, and of `data`.
 //!
 //! It replays the order file on a tree in memory, and keeps a copy of the tree for each snapshot. It shares no code with the
-//! product. Every answer that a task got must be the model's. The verdict on the job is bounded from both sides:
+//! product. Every answer that a task got must be the model's. The verdict on resuming is bounded from both sides:
 //!
 //! - It must be stale if a row that a task looked at has, or was met with, a value that the job neither saw nor wrote.
 //! - It must be stale if a task missed a name, the job then made a folder there, and others have added to that.
@@ -9,6 +9,9 @@
 //!   under a name which a task had looked at.
 //!
 //! Between those either is right, as when others undo their change.
+//!
+//! A published job is judged more strictly. It must also be stale if anybody, the job included, has written a name or a file that
+//! a task found. It need be current only if the job has written nothing, and none of its files has gained or lost a name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -137,10 +140,12 @@ struct Model {
     disturbed: BTreeSet<(Row, usize)>,
     /// The names and bytes that the present transaction has written. Reading those back reads no row.
     uncommitted: BTreeSet<Row>,
+    /// The files whose names anybody has changed since the job began, which gives them a new version.
+    relinked: BTreeSet<Inode>,
 }
 
 /// `order` is the order file. All tasks of the rounds that it has begun must have finished.
-pub fn judge(record: &ReaderRecord, order: &str) -> Result<Staleness, String> {
+pub fn judge(record: &ReaderRecord, order: &str, is_published: bool) -> Result<Staleness, String> {
     let (mut model, mut committed) = (Model::default(), BTreeSet::new());
     for line in order.lines() {
         let event: usize = line.parse().map_err(|_| format!("the order file has {line:?}"))?;
@@ -184,7 +189,7 @@ pub fn judge(record: &ReaderRecord, order: &str) -> Result<Staleness, String> {
             return Err(format!("`data` showed task {number} {:?} in place of {shown:?}", wrong.through_data));
         }
     }
-    Ok(model.staleness())
+    Ok(if is_published { model.staleness_once_published() } else { model.staleness() })
 }
 
 impl Model {
@@ -282,6 +287,11 @@ impl Model {
     fn name(&mut self, path: &[&'static str], value: Value) {
         let (name, above) = path.split_last().expect("the top is never changed");
         let Value::Folder(folder) = self.tree.find(above) else { panic!("{path:?} was changed, in no folder") };
+        for row in [&value, &self.tree.get(Row::Name(folder, name))].map(|it| self.tree.rows_of(it)).concat() {
+            if let (Row::Bytes(file), false) = (row, self.pins.is_empty()) {
+                self.relinked.insert(file);
+            }
+        }
         let kind = match value {
             Value::Nothing => Value::Nothing,
             _ => Value::IsFolder(matches!(value, Value::Folder(_))),
@@ -476,6 +486,20 @@ impl Model {
     fn see_pinned(&mut self, row: Row, round: usize) -> Value {
         self.uses[round].insert(0, (row, Use::Seen(self.pins[round].get(row))));
         self.pins[round].get(row)
+    }
+
+    fn staleness_once_published(&self) -> Staleness {
+        let uses = || self.uses.iter().flatten();
+        let found = |(row, what): &(Row, Use)| matches!((row, what), (Row::Name(..) | Row::Bytes(_), Use::Seen(value)) if *value != Value::Nothing);
+        if let Some((row, _)) = uses().find(|it| found(it) && self.own.contains_key(&it.0)) {
+            return Staleness::Stale(format!("the job has both read and written {row:?}"));
+        }
+        let has_written = uses().any(|(_, what)| matches!(what, Use::Written(_)));
+        let is_relinked = uses().any(|(row, _)| matches!(row, Row::Bytes(file) if self.relinked.contains(file)));
+        match self.staleness() {
+            Staleness::Current if has_written || is_relinked => Staleness::Either,
+            verdict => verdict,
+        }
     }
 
     fn staleness(&self) -> Staleness {

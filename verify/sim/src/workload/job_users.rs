@@ -57,7 +57,14 @@ impl JobUser<'_> {
         }
         txn.commit().await?;
         let submission = Submission::parse(&plan.spec(), Path::new("."))?;
-        let status = self.jobs.run(&submission, |status| self.world.note_status(status)).await?;
+        let note = |status: &JobStatus| self.world.note_status(status);
+        let status = match self.jobs.run(&submission, note).await {
+            // It has joined its own job, whose tasks read the file of effects and append to it.
+            Err(error) if error.message.contains(&format!("the job itself changed {}", plan.path("effects"))) => {
+                self.jobs.wait(&plan.name, note).await?
+            }
+            status => status?,
+        };
         self.world.note_status(&status);
         if status.state == JobState::Published && self.world.look_at_output(&self.files, plan).await?.is_none() {
             self.world.fail(format!("{} is published, and has no output", plan.name));

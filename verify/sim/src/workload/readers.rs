@@ -98,7 +98,7 @@ impl<'a> Reader<'a> {
         );
         let submission = Submission::parse(&spec, Path::new(".")).map_err(|error| error.to_string())?;
         for round in 0..=last_round {
-            let expected = self.judge(client).await?;
+            let expected = self.judge(client, false).await?;
             self.commit_once(client, None).await?;
             {
                 let mut record = self.record();
@@ -144,7 +144,7 @@ impl<'a> Reader<'a> {
                     joined => joined.map(|_| None),
                 }
             };
-            self.compare("joining", self.judge(client).await?, self.persist(submit).await?.as_deref())?;
+            self.compare("joining", self.judge(client, true).await?, self.persist(submit).await?.as_deref())?;
             self.let_others_act(client, 1).await?;
         }
         Ok(())
@@ -153,8 +153,10 @@ impl<'a> Reader<'a> {
     fn compare(self, what: &str, expected: Staleness, refusal: Option<&str>) -> ReaderVerdict {
         let count = match (expected, refusal) {
             (Staleness::Stale(why), None) => return Err(format!("{what} is allowed, though {why}")),
-            // There was no room for it.
-            (_, Some(why)) if why.contains("there is no record") => "refused for want of a record",
+            // There was no room for it, or the format in force cannot hold it.
+            (_, Some(why)) if why.contains("there is no record") || why.contains("from before format 8") => {
+                "refused for want of a record"
+            }
             (Staleness::Current, Some(why)) => return Err(format!("{what} is refused for nothing: {why}")),
             (Staleness::Stale(_), Some(_)) => "rightly refused",
             (Staleness::Current, None) => "rightly allowed",
@@ -164,7 +166,7 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    async fn judge(self, client: &Client) -> ReaderVerdict<Staleness> {
+    async fn judge(self, client: &Client, is_published: bool) -> ReaderVerdict<Staleness> {
         let path = self.beside("order");
         let order = self.persist(|| client.read(&path)).await?;
         let (order, record) = (String::from_utf8_lossy(&order), self.record());
@@ -172,7 +174,7 @@ impl<'a> Reader<'a> {
             let execution = if let TreeEvent::Task(number) = event { record.executions.get(*number) } else { None };
             tracing::info!(job = self.name, ?event, ?execution, "ORDER");
         }
-        judge(&record, &order)
+        judge(&record, &order, is_published)
     }
 
     /// That round took no snapshot, so its mark is left out.
@@ -183,7 +185,7 @@ impl<'a> Reader<'a> {
         let mut lines = Vec::from_iter(order.lines());
         let is_mark = |line: &&str| line.parse().is_ok_and(|at: usize| matches!(record.events[at], TreeEvent::Pin));
         lines.remove(lines.iter().rposition(is_mark).ok_or("the round has no mark")?);
-        judge(&record, &lines.join("\n"))
+        judge(&record, &lines.join("\n"), false)
     }
 
     async fn let_others_act(self, client: &Client, count: usize) -> ReaderVerdict {

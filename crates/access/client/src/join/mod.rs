@@ -32,6 +32,5 @@ pub mod protocol;
 pub mod service;
 pub mod settlers;
 pub mod sharing;
-pub mod snapshot_rights;
 pub mod sources;
 pub mod unfinished;

@@ -3,7 +3,7 @@
 //! Participants are other people's programs, so nothing that they send is trusted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,7 +16,6 @@ use tokio::sync::{Semaphore, SetOnce};
 use super::budget::ParticipantBudget;
 use super::protocol::{JoinAction, Request, Response, TxnDescription, take};
 use super::settlers::Settlers;
-use super::snapshot_rights::SnapshotRights;
 use super::sources::Sources;
 use super::unfinished::Unfinished;
 use crate::data::own_blocks::BlockNeed;
@@ -37,7 +36,6 @@ pub struct JoinService {
     pub unfinished: Unfinished,
     pub sources: Sources,
     /// Only an owner that keeps a record of reads asks for it.
-    pub snapshot_rights: OnceLock<SnapshotRights>,
     pub doom: SetOnce<Error>,
     /// The first read that met lost or damaged bytes.
     pub failed_read: SetOnce<Error>,
@@ -88,7 +86,6 @@ impl JoinService {
             settlers: Settlers::default(),
             unfinished: Unfinished::default(),
             sources: Sources::default(),
-            snapshot_rights: OnceLock::new(),
             doom: SetOnce::new(),
             failed_read: SetOnce::new(),
             snapshots: Mutex::default(),
@@ -148,13 +145,7 @@ impl JoinService {
         self.budget.log(&action).await?;
         self.sources.note(&action);
         let txn = match at {
-            Some(snapshot) => {
-                let txn = self.reading(snapshot.clone()).await?;
-                if let Some(rights) = self.snapshot_rights.get() {
-                    rights.note(&snapshot, &txn, &action).await?;
-                }
-                txn
-            }
+            Some(snapshot) => self.reading(snapshot).await?,
             None => self.txn.clone(),
         };
         let driver = &txn.driver;

@@ -77,16 +77,6 @@ impl Sharing {
         self.service.snapshots_read()
     }
 
-    /// From now on, notes what participants may do at the paths that they read in named snapshots.
-    pub fn note_snapshot_rights(&self) {
-        self.service.snapshot_rights.get_or_init(Default::default);
-    }
-
-    /// What has been noted of that, unless it is too much.
-    pub fn snapshot_rights(&self) -> Option<Vec<ReadRow>> {
-        self.service.snapshot_rights.get().map_or(Some(Vec::new()), |rights| rights.rows())
-    }
-
     /// Fails if a participant still [owes](crate::Files::owe) a file, or has [doomed](crate::Files::doom) the
     /// transaction. Call it when their work has ended, before the commit.
     pub fn check_finished(&self) -> Result<()> {

@@ -79,6 +79,11 @@ impl Recorded {
 
     fn check<'a>(&self, scripts: impl IntoIterator<Item = (&'a String, &'a Value)>) {
         for (script, then) in scripts {
+            // An older record of reads proves nothing. pactfs says so only once it has found the input and the output unchanged.
+            if self.format < 8 && script.contains("job run published.toml") {
+                self.cluster.try_sh(&(self.answers.functions.clone() + script)).failed(1, "from before format 8");
+                continue;
+            }
             let (now, then) = (self.cluster.sh(&(self.answers.functions.clone() + script)), then.as_str().unwrap());
             let parse = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
             assert!(says_all(&parse(&now), &parse(then)), "format {}, {script}:\n{now}\nand not\n{then}", self.format);

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use pactfs_client::{Aspect, Files, Look, rights_digest, rights_probe};
+use pactfs_client::{Aspect, Files, Look};
 use pactfs_types::op::{Answer, Detail, Entry, JOB_SNAPSHOT_PREFIX, Kind, Op, PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::used_rows::{BytesVersion, Occupant, digest, listing_share};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId};
@@ -23,20 +23,11 @@ pub(super) const NOTHING: Digest = Wrapping(0);
 /// Whatever answers questions about files.
 pub trait Ask: Sync {
     fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send;
-
-    /// The same, of a named snapshot.
-    fn ask_at(&self, _snapshot: &str, _steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send {
-        async { Err(Error::not_found("there are no snapshots here")) }
-    }
 }
 
 impl Ask for Files {
     fn ask(&self, steps: Vec<Step>) -> impl Future<Output = Result<Vec<StepResult>>> + Send {
         self.run_steps(steps)
-    }
-
-    async fn ask_at(&self, snapshot: &str, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        self.at(snapshot).run_steps(steps).await
     }
 }
 
@@ -167,20 +158,17 @@ pub(super) async fn find(files: &impl Ask, paths: &[FsPath], mut visit: impl FnM
     Ok(())
 }
 
-/// The digest of each look's answer. Listings leave out `output`, and the folders that lead to it.
+/// The digest of each look's answer. Listings leave out `output`.
 pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&FsPath>) -> Result<Vec<Digest>> {
     let mut digests = Vec::with_capacity(looks.len());
     for looks in looks.chunks(LOOKS_AT_ONCE) {
         let ask = |look: &&Look| match (*look).clone() {
             Look::At(path, Aspect::Note) => Op::ReadNote { path },
             Look::At(path, aspect) => Op::Stat { path, follow: aspect != Aspect::Name },
-            Look::Snapshot(_) => Op::ListSnapshots,
-            Look::SnapshotRights(..) => Op::Stat { path: FsPath::root(), follow: false },
+            Look::Snapshot(_) | Look::SnapshotRights(..) => Op::ListSnapshots,
         };
-        let mut rights = snapshot_rights(files, looks).await?.into_iter();
         for (look, answer) in looks.iter().zip(each(files, looks.iter().map(ask).collect()).await?) {
             digests.push(match (look, answer) {
-                (Look::SnapshotRights(..), _) => rights.next().ok_or_else(missing)?,
                 (Look::At(path, Aspect::Tree), _) => sum_tree(files, path, output).await?,
                 (Look::At(path, aspect), _) if is_listing(*aspect) => {
                     list(files, path, *aspect, output, |_| ()).await?
@@ -196,27 +184,6 @@ pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&F
                 (_, Ok(_)) => return Err(missing()),
                 (_, Err(kind)) => Thing::of(Err(&kind)).digest(),
             });
-        }
-    }
-    Ok(digests)
-}
-
-/// The digest for each of `looks` that is at rights in a snapshot.
-async fn snapshot_rights(files: &impl Ask, looks: &[&Look]) -> Result<Vec<Digest>> {
-    let places = Vec::from_iter(looks.iter().filter_map(|look| match look {
-        Look::SnapshotRights(snapshot, path) => Some((snapshot, rights_probe(path))),
-        _ => None,
-    }));
-    let mut digests = Vec::with_capacity(places.len());
-    for some in places.chunk_by(|one, other| one.0 == other.0).flat_map(|all| all.chunks(LOOKS_AT_ONCE / 6)) {
-        match files.ask_at(some[0].0, some.iter().flat_map(|(_, probe)| probe.clone()).collect()).await {
-            Ok(answers) => {
-                for answers in answers.chunks(some[0].1.len()) {
-                    digests.push(Wrapping(rights_digest(answers)?));
-                }
-            }
-            Err(error) if error.kind.ends_transaction() => return Err(error),
-            Err(_) => digests.extend(some.iter().map(|_| NOTHING)),
         }
     }
     Ok(digests)
@@ -257,7 +224,7 @@ pub(super) async fn list(
         Aspect::Entries => Detail::Stats,
         _ => Detail::StatsAndNotes,
     };
-    let (left_out, mut sum, mut after) = (way_to(output, folder), NOTHING, None);
+    let (left_out, mut sum, mut after) = (output_in(output, folder), NOTHING, None);
     loop {
         let ask = Op::List { path: folder.clone(), after, limit: PAGE_MAX, detail };
         let page = match each(files, vec![ask]).await?.pop() {
@@ -279,9 +246,9 @@ pub(super) async fn list(
     }
 }
 
-/// The name in `folder` that is `output`, or leads to it.
-pub(super) fn way_to<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<&'a str> {
-    output?.below(folder)?.split('/').next().filter(|name| !name.is_empty())
+/// The name of `output`, if that is in `folder`.
+pub(super) fn output_in<'a>(output: Option<&'a FsPath>, folder: &FsPath) -> Option<&'a str> {
+    output?.below(folder).filter(|name| !name.is_empty() && !name.contains('/'))
 }
 
 #[cfg(test)]

@@ -12,7 +12,6 @@ use pactfs_types::{Format, FsPath, Position, Result, wire};
 use serde::de::DeserializeOwned;
 
 use super::TaskRows;
-use super::attribute_log::AttributeLog;
 use super::digests::Ask;
 use super::released::{Converter, Reads};
 use super::rows::{Commit, JobRows, Task};
@@ -31,9 +30,6 @@ pub struct History {
     tasks: Vec<Task>,
     pinned: BTreeSet<(Position, Source, ReadRow)>,
     shared: HashSet<Arc<ReadRow>>,
-    attributes: AttributeLog,
-    /// The job's latest snapshot.
-    pinned_at: Position,
     filed: Vec<(Commit, [u8; 32])>,
     released: Vec<(Option<Commit>, Reads)>,
     bytes: usize,
@@ -50,11 +46,6 @@ enum Source {
 }
 
 impl History {
-    /// For a job whose latest snapshot has this position.
-    pub fn new(pinned_at: Position) -> Self {
-        Self { pinned_at, ..Self::default() }
-    }
-
     /// Adds one task's record, in either form. A map that has left its run on its worker has no `commit`.
     pub fn add(&mut self, (rows, released): (TaskRows, Reads), commit: Option<Commit>) {
         match (rows, commit) {
@@ -88,7 +79,7 @@ impl History {
             self.bytes += if self.pinned.insert((position, source, row)) { bytes } else { 0 };
         }
         let Some(commit) = commit else { return };
-        self.attributes.take(&mut used, commit.position, self.pinned_at);
+        used.read.retain(|row| !row.is_obsolete());
         let share = |row: ReadRow| {
             self.bytes += size_of::<Arc<ReadRow>>();
             self.shared.get(&row).cloned().unwrap_or_else(|| {
@@ -135,8 +126,7 @@ impl History {
                 self.add_listed(task.used, pinned, Source::ReleasedData, commit);
             }
         }
-        (rows.lacks_tasks, rows.lacks_reads) = (self.lacks_tasks, rows.lacks_reads || self.attributes.is_full());
-        rows.attributes = self.attributes;
+        rows.lacks_tasks = self.lacks_tasks;
         rows.transactions = self.tasks.iter().map(|task| task.commit.txn).collect();
         let found = self.shared.iter().filter_map(|row| match &**row {
             ReadRow::Name(row) | ReadRow::Passed(row) if row.occupant.kind() == Some(Kind::Dir) => row.occupant.inode(),

@@ -1,27 +1,27 @@
-//! Staleness by read set. **A job is up to date while nobody else has changed a row that its tasks read.**
+//! What a job's tasks have read, and the two questions that it answers.
 //!
 //! Each task commits a [`TaskRows`] with its win: the rows that the coordinator validates for its transaction, the rows that it
 //! writes, and the rows that `data` has shown it. When the job ends, its [`History`] is folded in the order of the commits into one
-//! map from row to value. Only the job's own writes move a value on, so a task that saw any other has seen somebody else's change.
+//! map from row to value. The map's rows form a tree, so each has a path. The [`Settled`] record keeps those paths, and checking
+//! it takes only the submitter's rights.
+//!
+//! **Is a published job up to date?** Only if no row that it read has a newer version, whoever wrote it. This is the validation
+//! of optimistic concurrency control, applied to a whole job. [`versions`] has it.
+//!
+//! **May a failed job be resumed?** That goes by value, since its own tasks may have changed what they read. In the fold only the
+//! job's own writes move a value on, so a task that saw any other value has seen somebody else's change:
 //!
 //! | position | event | `/ref` in the map |
 //! |---|---|---|
 //! | 10 | `data` shows it to map 0 | file A |
 //! | 12 | map 1 renames B onto it | file B |
-//! | 15 | map 2 finds file C there | changed by others, so the job is stale for good |
-//!
-//! The map's rows form a tree, so each has a path. The [`Settled`] record keeps those paths with their values. Comparing it with
-//! the present takes only the submitter's rights, and serves "up to date", resuming and chains.
+//! | 15 | map 2 finds file C there | changed by others, so resuming is refused |
 
-mod attribute_log;
-mod counts;
 mod digests;
 mod exploring;
 #[cfg(test)]
 mod forged;
 mod history;
-mod old_records;
-mod own_rights;
 mod permissions;
 mod redirecting;
 mod released;
@@ -31,6 +31,7 @@ mod settling;
 mod swaps;
 #[cfg(test)]
 mod tests;
+pub mod versions;
 
 use pactfs_client::{TrackedSnapshot, Transaction};
 use pactfs_types::used_rows::{ReadRow, UsedRows};
@@ -41,7 +42,7 @@ pub use history::{History, accepted_rows};
 pub use permissions::OwnPermissions;
 pub use released::Reads;
 pub use rows::{Commit, JobRows};
-pub use settled::{LaterJobs, Settled};
+pub use settled::Settled;
 pub use settling::Ending;
 
 /// Since format 2.

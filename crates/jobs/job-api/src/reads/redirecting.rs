@@ -38,8 +38,4 @@ impl<F: Ask> Ask for Redirecting<'_, F> {
         }
         Ok(results)
     }
-
-    async fn ask_at(&self, snapshot: &str, steps: Vec<Step>) -> Result<Vec<StepResult>> {
-        self.files.ask_at(snapshot, steps).await
-    }
 }

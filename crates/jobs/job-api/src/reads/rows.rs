@@ -11,7 +11,6 @@ use pactfs_types::op::{Op, SYSTEM_FOLDER, Stat};
 use pactfs_types::used_rows::{BytesVersion, InodeChange, NameRow, Occupant, ReadRow, UsedRows};
 use pactfs_types::{ErrorKind, FsPath, InodeId, PATH_BYTES_MAX, Position, Result, TxnId};
 
-use super::attribute_log::AttributeLog;
 use super::digests::{Ask, Digest, NOTHING, each, find};
 
 /// A task's transaction.
@@ -44,8 +43,6 @@ pub struct JobRows {
     pub(super) files: HashMap<InodeId, File>,
     /// Each with whether others have changed it between two tasks.
     pub(super) notes: HashMap<InodeId, (Digest, bool)>,
-    /// Those of the last round's tasks.
-    pub(super) attributes: AttributeLog,
     /// Answers that the job itself cannot change.
     pub(super) carried: BTreeSet<(Look, Digest)>,
     /// The files and folders that have lost a name, in order.
@@ -185,6 +182,12 @@ impl JobRows {
         }
     }
 
+    /// Whether a task has changed this file in any way, or has moved this folder or set its attributes.
+    pub(super) fn has_changed(&self, occupant: Occupant) -> bool {
+        let least = if matches!(occupant, Occupant::Folder(_)) { InodeChange::Permissions } else { InodeChange::Times };
+        occupant.inode().is_some_and(|inode| self.rounds.iter().any(|it| it.inodes.get(&inode) >= Some(&least)))
+    }
+
     pub fn has_all_tasks(&self) -> bool {
         !self.lacks_tasks
     }
@@ -320,16 +323,8 @@ impl JobRows {
                 let (known, is_mixed) = self.notes.entry(*inode).or_insert((Wrapping(*note), false));
                 *is_mixed |= known.0 != *note;
             }
-            // The [`AttributeLog`] has taken those of a record that is not forged.
-            ReadRow::Attributes(_)
-            | ReadRow::Began(_)
-            | ReadRow::Counts { .. }
-            | ReadRow::LinkTarget(_)
-            | ReadRow::UncountedTree => {}
-            ReadRow::SnapshotRights { snapshot, path, rights } => {
-                self.carried.insert((Look::SnapshotRights(snapshot.clone(), path.clone()), Wrapping(*rights)));
-            }
             ReadRow::Snapshots(name, sum) => _ = self.carried.insert((Look::Snapshot(name.clone()), Wrapping(*sum))),
+            _ => {}
         }
     }
 

@@ -12,12 +12,11 @@ use pactfs_types::site::SITE_SETTING;
 use pactfs_types::used_rows::{NameRow, Occupant};
 use pactfs_types::{FsPath, InodeId, Position, Result};
 
-use super::counts::{Counts, count_names};
-use super::digests::{Ask, NOTHING, Thing, each, find, hash, way_to};
-use super::exploring::{Exploration, new_parents};
-use super::permissions::{Attributes, attributes, paths_among};
-use super::rows::{Folder, JobRows, Slot};
+use super::digests::{Ask, Found, NOTHING, Thing, each, find, hash, output_in};
+use super::exploring::Exploration;
+use super::rows::{JobRows, Slot};
 use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES, Settled, is_accepted};
+use super::versions::Baseline;
 
 pub struct Ending<'a> {
     /// If the job is about to publish it.
@@ -35,16 +34,8 @@ struct Tree {
     mixed: Vec<Look>,
     inodes: HashSet<InodeId>,
     unexplored: Vec<(FsPath, Position)>,
-}
-
-/// What tasks have seen, and the job has removed or is about to replace.
-struct Removed {
-    /// What others have changed in its names and bytes, by the paths that it had.
-    changed: Vec<Look>,
-    /// Where each file and folder is now, and the path that it had.
-    kept: Vec<(FsPath, FsPath)>,
-    /// The folders that were empty, and so are not kept.
-    gone: Vec<(InodeId, FsPath)>,
+    /// The first thing that the job has both read and written.
+    changed_by_job: Option<FsPath>,
 }
 
 impl JobRows {
@@ -55,18 +46,21 @@ impl JobRows {
         pinned: &impl Ask,
         Ending { output, pinned_at, accepted }: Ending<'_>,
     ) -> Result<Settled> {
-        let partial = || Ok(Settled { is_partial: true, ..Settled::default() });
+        let partial = || Ok(Settled::partial());
         if self.lacks_tasks || self.lacks_reads {
             return partial();
         }
         let output = match output {
-            Some(output) => Some(self.learn_way_to(output, now).await?),
+            Some(output) => Some(self.learn_of_output(output, now).await?),
             None => None,
         };
-        self.follow_own_rights(now, (pinned, pinned_at)).await?;
         let (root, mut bytes) = (Occupant::Folder(InodeId::ROOT), 0);
         let live = self.tree(root, &FsPath::root(), output.as_ref(), now, &mut bytes).await?;
-        let Some(Tree { mut record, mut mixed, inodes, unexplored }) = live else { return partial() };
+        let Some(Tree { mut record, mut mixed, inodes, unexplored, changed_by_job }) = live else { return partial() };
+        let mut baseline = changed_by_job.map_or_else(|| self.baseline(pinned_at), Baseline::ChangedByJob);
+        if output.is_some() && baseline != Baseline::Snapshot(pinned_at) {
+            return Ok(Settled { baseline, ..Settled::default() });
+        }
         let Some(mut removed) = self.changes_in_removed(&inodes, pinned_at, now, &mut bytes).await? else {
             return partial();
         };
@@ -79,16 +73,16 @@ impl JobRows {
             // Nothing tells what tasks reached through a link, or what a new one leads to.
             mixed.extend((!matches!(occupant, Occupant::Folder(_))).then(|| Look::At(path.clone(), Aspect::Name)));
         }
-        let exploration = Exploration::new(self, now, (pinned, pinned_at), output.as_ref(), bytes);
+        let exploration = Exploration::new(self, now, (pinned, pinned_at), bytes);
         let Some(explored) = exploration.run(unexplored).await? else { return partial() };
         record.expected.extend(explored.expected);
         mixed.extend(explored.mixed);
         if let Some(output) = &output {
             let replaced = record.split_off(output);
-            removed.changed.extend(replaced.changed(now).await?.into_iter().cloned());
-            removed.kept.extend(paths_among(&replaced.expected).into_iter().map(|path| (path.clone(), path)));
+            removed.extend(replaced.changed(now).await?.into_iter().cloned());
+            baseline = replaced.first_newer(now, pinned_at, &[]).await?.cloned().map_or(baseline, Baseline::Outdated);
         }
-        record.meddled = mixed.into_iter().chain(removed.changed).find(|look| !is_accepted(look, accepted));
+        record.meddled = mixed.into_iter().chain(removed).find(|look| !is_accepted(look, accepted));
         record.expected.extend(self.carried.iter().cloned());
         if record.expected.is_empty() {
             record.passed.clear();
@@ -101,28 +95,18 @@ impl JobRows {
                 record.expected.insert((Look::At(path, Aspect::Note), hash(&site)));
             }
         }
-        let mut paths = paths_among(&record.expected);
-        let (mut present, lasting) = (attributes(now, &paths).await?, paths.len());
-        let (places, old_paths): (Vec<_>, Vec<_>) = removed.kept.into_iter().unzip();
-        present.extend(attributes(now, &places).await?);
-        paths.extend(old_paths);
-        let first = self.first_with_new_attributes(now, (pinned, pinned_at), &paths, &present, lasting).await?;
-        record.mixed_attributes = match first {
-            Some(index) => Some(paths.swap_remove(index)),
-            None => self.first_gone_with_new_attributes(pinned, removed.gone).await?,
-        };
-        present.truncate(lasting);
-        record.attributes = present.iter().map(|it| it.map_or(NOTHING, |it| it.digest)).collect();
-        // Publication takes away the names in the old output.
-        let linked = present.iter().flatten().filter(|it| it.counts.links > 1).map(|it| it.inode);
-        let doomed = count_names(now, Vec::from_iter(output.clone()), linked).await?;
-        let lasting = |it: &Attributes| Counts {
-            links: it.counts.links.saturating_sub(doomed.get(&it.inode).copied().unwrap_or_default()),
-            ..it.counts
-        };
-        record.counts = present.iter().map(|it| it.as_ref().map(lasting)).collect();
-        let own_links = self.attributes.links_gained.clone();
-        Ok(Settled { output, own_attributes: self.attributes.own_changes(), own_links, ..record })
+        Ok(Settled { output, baseline, ..record })
+    }
+
+    /// For a job that has changed nothing that it read.
+    fn baseline(&self, pinned_at: Position) -> Baseline {
+        let obstacle = self.carried.iter().find_map(|(look, _)| match look {
+            Look::Snapshot(None) => None,
+            Look::Snapshot(Some(name)) => Some(Baseline::ReadInSnapshot(name.clone())),
+            // Only an old release records these.
+            Look::At(..) | Look::SnapshotRights(..) => Some(Baseline::Unknown),
+        });
+        obstacle.unwrap_or(Baseline::Snapshot(pinned_at))
     }
 
     fn has_met_link(&self) -> bool {
@@ -130,9 +114,8 @@ impl JobRows {
         slots.any(|slot| matches!(slot.occupant, Occupant::Link(_)))
     }
 
-    /// Gives `output` with no link on the way. Listings are to leave out the names that lead to it, so this looks those up.
-    /// It also looks up those that a task missed, since only publishing may make them.
-    async fn learn_way_to(&mut self, output: &FsPath, now: &impl Ask) -> Result<FsPath> {
+    /// Gives `output` with no link on the way. A listing of its folder is to leave it out, so this learns what has its name.
+    async fn learn_of_output(&mut self, output: &FsPath, now: &impl Ask) -> Result<FsPath> {
         let mut output = output.clone().without_final_slash();
         let above = Vec::from_iter(std::iter::successors(output.parent(), FsPath::parent));
         let found = each(now, above.iter().map(|path| Op::Stat { path: path.clone(), follow: true }).collect()).await?;
@@ -144,20 +127,15 @@ impl JobRows {
                 output = real.join(&rest).unwrap_or(output);
             }
         }
-        let mut way = Vec::from_iter(std::iter::successors(Some(output.clone()), FsPath::parent));
-        way.reverse();
-        let mut occupants = vec![Occupant::Nothing; way.len()];
-        find(now, &way, |index, found| occupants[index] = found.as_ref().map_or(Occupant::Nothing, Stat::occupant))
-            .await?;
-        for (pair, path) in occupants.windows(2).zip(&way[1..]) {
-            let (&[Occupant::Folder(folder), occupant], Some(name)) = (pair, path.name()) else { break };
-            let counts = |known: &Folder| match known.names.get(name) {
-                Some(slot) => slot.occupant == Occupant::Nothing,
-                None => known.listing().is_some(),
-            };
-            if self.folders.get(&folder).is_some_and(counts) {
-                self.see_name(&NameRow { folder, name: name.to_owned(), occupant }, false, Position::default());
-            }
+        let (Some(parent), Some(name)) = (output.parent(), output.name()) else { return Ok(output) };
+        let mut occupants = [Occupant::Nothing; 2];
+        let note =
+            |index: usize, found: Found| occupants[index] = found.as_ref().map_or(Occupant::Nothing, Stat::occupant);
+        find(now, &[parent, output.clone()], note).await?;
+        if let [Occupant::Folder(folder), occupant] = occupants
+            && self.folders.get(&folder).is_some_and(|it| it.listing().is_some() && !it.names.contains_key(name))
+        {
+            self.see_name(&NameRow { folder, name: name.to_owned(), occupant }, false, Position::default());
         }
         Ok(output)
     }
@@ -177,24 +155,15 @@ impl JobRows {
             self.add_note(&mut tree, id, &above);
             if let Some(sum) = folder.listing() {
                 let share = |name| Some(folder.names.get(name)?.occupant.share(name));
-                let left_out = way_to(output, &above).and_then(share).unwrap_or_default();
+                let left_out = output_in(output, &above).and_then(share).unwrap_or_default();
                 tree.record.expected.insert((Look::At(above.clone(), Aspect::Names), sum - left_out));
                 tree.mixed.extend(folder.is_mixed.then(|| Look::At(above.clone(), Aspect::Names)));
             }
             for (name, &slot @ Slot { occupant, .. }) in &folder.names {
                 *bytes += above.as_str().len() + name.len() + PATH_OVERHEAD_BYTES;
                 let Some(path) = above.join(name).ok().filter(|_| *bytes <= BYTES_MAX) else { return Ok(None) };
-                // Publishing will make it.
-                if occupant == Occupant::Nothing && way_to(output, &path).is_some() {
-                    if slot.is_looked_at || folder.listing().is_some() {
-                        tree.record.expected.extend(new_parents(&path, output));
-                    }
-                    continue;
-                }
-                if let (Occupant::Folder(_) | Occupant::Link(_), Some(since)) = (occupant, slot.unexplored_since)
-                    && (output.is_some()
-                        || (slot.was_seen && matches!(occupant, Occupant::Folder(_)))
-                        || (slot.was_missed && occupant.inode().is_some_and(|it| self.transactions.contains(&it.txn))))
+                if let (Occupant::Folder(inode), Some(since)) = (occupant, slot.unexplored_since)
+                    && (slot.was_seen || (slot.was_missed && self.transactions.contains(&inode.txn)))
                 {
                     tree.unexplored.push((path.clone(), since));
                 }
@@ -205,6 +174,17 @@ impl JobRows {
                 let has_moved = place.is_some_and(|(there, known)| (*there, known) != (id, name));
                 let (is_watched, thing) =
                     (slot.is_looked_at || is_listed || self.is_read(occupant), Thing::from(occupant));
+                let is_changed_by_job = match slot.written {
+                    Some(_) => is_watched || folder.listing().is_some(),
+                    None => is_watched && self.has_changed(occupant),
+                };
+                // Publication makes these names.
+                let is_missed_output = occupant == Occupant::Nothing
+                    && slot.is_looked_at
+                    && output.is_some_and(|it| it.below(&path).is_some());
+                if is_changed_by_job || is_missed_output {
+                    tree.changed_by_job.get_or_insert_with(|| path.clone());
+                }
                 tree.mixed
                     .extend((is_watched && (slot.is_mixed || has_moved)).then(|| Look::At(path.clone(), Aspect::Name)));
                 match occupant {
@@ -249,21 +229,20 @@ impl JobRows {
         }
     }
 
-    /// Compares all that is not `live`. Gives nothing if that is too much.
+    /// What others have changed in all that is not `live`, by the paths that it had. Gives nothing if that is too much.
     async fn changes_in_removed(
         &self,
         live: &HashSet<InodeId>,
         since: Position,
         now: &impl Ask,
         bytes: &mut usize,
-    ) -> Result<Option<Removed>> {
+    ) -> Result<Option<Vec<Look>>> {
         let losses = self.losses.iter().filter(|loss| loss.position > since);
         let mut losses = BTreeMap::from_iter(losses.filter_map(|loss| Some((loss.occupant.inode()?, loss))));
         losses.retain(|inode, _| !live.contains(inode));
         let finding =
             losses.iter().map(|(&inode, it)| Op::Find { inode, seen_at: it.kept.as_ref().unwrap_or(&it.path).clone() });
         let (mut changed, mut files, mut old_paths) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let (mut kept, mut gone) = (Vec::new(), Vec::new());
         for ((&inode, loss), found) in losses.iter().zip(each(now, finding.collect()).await?) {
             let place = if let Ok(Answer::Path(place)) = found { Some(place) } else { None };
             match (loss.occupant, place) {
@@ -285,15 +264,6 @@ impl JobRows {
                     };
                     let old_path = |path: &FsPath| loss.path.join(path.below(top)?).ok();
                     changed.extend(differing.into_iter().chain(&tree.mixed).map(|look| renamed(look, old_path)));
-                    match place {
-                        _ if tree.record.expected.is_empty() => {}
-                        None => gone.push((inode, loss.path.clone())),
-                        Some(_) => {
-                            let seen = paths_among(&tree.record.expected).into_iter();
-                            kept.push((top.clone(), loss.path.clone()));
-                            kept.extend(seen.map(|it| (it.clone(), old_path(&it).unwrap_or(it))));
-                        }
-                    }
                 }
             }
         }
@@ -301,8 +271,7 @@ impl JobRows {
         self.add_files(&mut tree, files, now).await?;
         let old_path = |path: &FsPath| old_paths.get(path).map(|&old| old.clone());
         changed.extend(tree.record.changed(now).await?.into_iter().chain(&tree.mixed).map(|it| renamed(it, old_path)));
-        kept.extend(old_paths.into_iter().map(|(place, old)| (place, old.clone())));
-        Ok(Some(Removed { changed, kept, gone }))
+        Ok(Some(changed))
     }
 }
 

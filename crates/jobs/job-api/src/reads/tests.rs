@@ -2,7 +2,7 @@
 //!
 //! The model knows nothing of records. It runs the same commands again, and compares what they print. `SEEDS=N` runs more seeds.
 
-mod attributes;
+mod versions;
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::digests::Ask;
-use super::{Commit, Ending, History, JobRows, LaterJobs, Reads, TaskRows};
+use super::{Commit, Ending, History, JobRows, Reads, TaskRows};
 use crate::job::{JobId, Term};
 
 /// Each size stands for some bytes.
@@ -58,13 +58,11 @@ enum Event {
     /// It reads what was there when the job began.
     Data(String),
     Other(String),
-    /// The job is resumed, and nothing is compared, so any change that matters must show when it ends.
+    /// The job is resumed, and nothing is compared, so any change that matters must show when it fails again.
     Resume,
     /// The job is published.
     End,
     Fail,
-    /// The next job of a chain begins.
-    Next,
 }
 
 fn path(name: &str) -> FsPath {
@@ -236,11 +234,10 @@ async fn fold(tasks: &[(TaskRows, Option<Commit>)], swaps: &[(Position, ReadRow)
     history.fold(JobId(Term(1), 1), &Files::join("unused"), now, vec![EarlierRound::default()]).await.unwrap()
 }
 
-/// Says why the job is stale, if it is, and gives the events in an order that has one task at a time.
+/// Says why the job is stale, or may not be resumed if it has failed, and gives the events in an order that has one task at a time.
 async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
-    let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), Vec::new());
-    let begin = |world: &mut World| world.commit(Op::Mkdir { path: KEPT.parse().unwrap(), parents: true, mode: None });
-    let mut pin = begin(&mut world);
+    let (mut world, mut tasks, mut order, mut settled) = (World::new(before), Vec::new(), Vec::new(), None);
+    let pin = world.commit(Op::Mkdir { path: KEPT.parse().unwrap(), parents: true, mode: None });
     let mut swaps = Vec::new();
     for event in events {
         match event {
@@ -266,30 +263,28 @@ async fn judge(before: &str, events: &[Event]) -> (Option<String>, Vec<Event>) {
                 let output: FsPath = "/out".parse().unwrap();
                 let ending =
                     Ending { output: matches!(event, Event::End).then_some(&output), pinned_at: pin, accepted: &[] };
-                settled.push(rows.settle(&world.now(), &world.at(pin), ending).await.unwrap());
+                settled = Some(rows.settle(&world.now(), &world.at(pin), ending).await.unwrap());
                 world.commit(Op::Remove { path: KEPT.parse().unwrap(), what: Removal::Tree });
             }
-            Event::Next => (pin, tasks) = (begin(&mut world), Vec::new()),
         }
         order.push(event.clone());
     }
-    let (mut later, mut why) = (LaterJobs::default(), None);
-    while let Some(job) = settled.pop().filter(|_| why.is_none()) {
-        why = job.compare_before(&world.now(), &[], &later).await.unwrap();
-        later.add(job);
-    }
+    let settled = settled.expect("the job has ended");
+    let why = match events.iter().any(|event| matches!(event, Event::End)) {
+        true => settled.staleness(&world.now()).await.unwrap(),
+        false => settled.compare(&world.now(), &[]).await.unwrap(),
+    };
     (why, order)
 }
 
 /// The lines that the job's tasks print.
 fn play<'a>(world: &mut World, events: impl IntoIterator<Item = &'a Event>) -> Vec<String> {
-    let (mut pin, mut printed) = (world.store.applied(), Vec::new());
+    let (pin, mut printed) = (world.store.applied(), Vec::new());
     for event in events {
         match event {
             Event::Tasks(scripts) => printed.extend(world.run(&scripts[0])),
             Event::Data(script) => printed.extend(world.start(pin, script).printed),
             Event::Other(script) => _ = world.run(script),
-            Event::Next => pin = world.store.applied(),
             Event::Resume | Event::End | Event::Fail => {}
         }
     }
@@ -370,7 +365,7 @@ impl Dice {
                 _ => Event::Tasks(vec![dice.script(5, 0.45)]),
             });
         }
-        events.push(Event::End);
+        events.push(Event::Fail);
         if is_disturbed {
             let (place, script) = (dice.random.random_range(0..=events.len()), dice.script(2, 0.0));
             events.insert(place, Event::Other(script));
@@ -384,7 +379,7 @@ fn seeds() -> std::ops::Range<u64> {
 }
 
 #[tokio::test]
-async fn a_random_job_that_nobody_disturbs_is_up_to_date() {
+async fn a_random_job_that_nobody_disturbs_may_be_resumed() {
     let mut wrong = Vec::new();
     for (before, story) in seeds().map(|seed| Dice::story(seed, false)) {
         wrong.extend(judge(&before, &story).await.0.map(|why| format!("{before}, {story:?}: {why}")));
@@ -394,21 +389,7 @@ async fn a_random_job_that_nobody_disturbs_is_up_to_date() {
 }
 
 #[tokio::test]
-async fn a_random_job_is_stale_if_others_have_changed_what_it_would_read() {
-    let (mut wrong, mut fresh) = (Vec::new(), 0);
-    for (before, story) in seeds().map(|seed| Dice::story(seed, true)) {
-        if let (None, order) = judge(&before, &story).await {
-            fresh += 1;
-            wrong.extend(must_be_stale(&before, &order).then(|| format!("{before}, {order:?}")));
-        }
-    }
-    wrong.sort_by_key(String::len);
-    assert!(wrong.is_empty(), "{} are missed, such as\n{}", wrong.len(), wrong[..wrong.len().min(12)].join("\n"));
-    assert!(fresh > seeds().end / 4, "only {fresh} are up to date");
-}
-
-#[tokio::test]
-async fn a_random_job_that_nobody_disturbs_can_be_resumed() {
+async fn so_may_one_that_has_removed_trees() {
     let mut wrong = Vec::new();
     for seed in seeds() {
         let (before, mut story) = Dice::story(seed, false);
@@ -446,7 +427,7 @@ async fn a_random_job_is_not_resumed_if_others_changed_what_it_had_read_before_i
 }
 
 #[tokio::test]
-async fn a_random_job_that_is_resumed_on_other_folders_is_stale_if_it_would_read_otherwise() {
+async fn a_random_job_that_is_resumed_on_other_folders_is_refused_if_it_would_read_otherwise() {
     const SWAPS: [&str; 5] = [
         "mv d t; mv e d; mv t e",
         "mv d t; mkdir d; mv t/a d/a; mv t/b d/b; mv t/h d/h; mv t/s d/s",
@@ -459,7 +440,7 @@ async fn a_random_job_that_is_resumed_on_other_folders_is_stale_if_it_would_read
         let mut dice = Dice { random: StdRng::seed_from_u64(seed), files: FILES.to_vec(), has_attributes: false };
         let [first, then] = [(); 2].map(|()| Event::Tasks(vec![dice.script(3, 0.75)]));
         let swapping = Event::Other(format!("{}; {}", dice.pick(&SWAPS), dice.script(1, 0.6)));
-        let mut story = vec![first, swapping, Event::Resume, then, Event::End];
+        let mut story = vec![first, swapping, Event::Resume, then, Event::Fail];
         if let (None, order) = judge("", &story).await {
             wrong.extend(must_be_stale("", &order).then(|| format!("{order:?}")));
             story.remove(2);
@@ -494,19 +475,23 @@ async fn what_was_seen_in_a_swapped_folder_is_expected_in_the_one_that_has_its_n
         ("cat d/a; cat e/y", crossed, "cat e/a", true),
     ] {
         let story = format!("{first} | {other} | resume | {then}");
-        misjudged.extend((is_stale(&story).await != expected).then_some(story));
+        misjudged.extend((is_refused(&story).await != expected).then_some(story));
     }
     assert!(misjudged.is_empty(), "{misjudged:#?}");
 }
 
-/// Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`, or `resume`.
-async fn is_stale(story: &str) -> bool {
+/// Whether resuming is refused. Each part is a task, or several in one batch with `&` between, or another's change if it begins with `!`, or `resume`.
+async fn is_refused(story: &str) -> bool {
+    judge("", &events(story, Event::Fail)).await.0.is_some()
+}
+
+fn events(story: &str, last: Event) -> Vec<Event> {
     let event = |part: &str| match part.trim().strip_prefix('!') {
         Some(script) => Event::Other(script.to_owned()),
         None if part.trim() == "resume" => Event::Resume,
         None => Event::Tasks(part.split('&').map(str::to_owned).collect()),
     };
-    judge("", &Vec::from_iter(story.split('|').map(event).chain([Event::End]))).await.0.is_some()
+    Vec::from_iter(story.split('|').map(event).chain([last]))
 }
 
 #[tokio::test]
@@ -529,7 +514,7 @@ async fn removing_a_folder_does_not_hide_that_tasks_saw_two_states_of_it() {
     ] {
         for (story, expected) in [(format!("{first} | !{other} | {then}"), true), (format!("{first} | {then}"), false)]
         {
-            misjudged.extend((is_stale(&story).await != expected).then_some(story));
+            misjudged.extend((is_refused(&story).await != expected).then_some(story));
         }
     }
     assert!(misjudged.is_empty(), "{misjudged:#?}");
@@ -537,17 +522,17 @@ async fn removing_a_folder_does_not_hide_that_tasks_saw_two_states_of_it() {
 
 #[tokio::test]
 async fn missing_parents_may_be_merged_with_a_listed_folder_that_is_moved_there() {
-    assert!(!is_stale("ls d | mv d f & put f/t/new 7").await);
-    assert!(!is_stale("ls-l d | mv d f & put f/s/t/new 7").await);
-    assert!(!is_stale("ls-l d | mv d f & put f/t/new 7").await);
-    assert!(!is_stale("ls-l d/s | rm d/s/a & mv d f & put f/s/a 7").await);
-    assert!(is_stale("ls d | mv d f & put f/s/new 7 | !put f/other 8").await);
-    assert!(is_stale("ls-l d | mv d f & put f/s/new 7 | !put f/other 8").await);
+    assert!(!is_refused("ls d | mv d f & put f/t/new 7").await);
+    assert!(!is_refused("ls-l d | mv d f & put f/s/t/new 7").await);
+    assert!(!is_refused("ls-l d | mv d f & put f/t/new 7").await);
+    assert!(!is_refused("ls-l d/s | rm d/s/a & mv d f & put f/s/a 7").await);
+    assert!(is_refused("ls d | mv d f & put f/s/new 7 | !put f/other 8").await);
+    assert!(is_refused("ls-l d | mv d f & put f/s/new 7 | !put f/other 8").await);
 }
 
 #[tokio::test]
 async fn a_missing_parent_may_be_merged_with_a_folder_that_is_known_only_from_a_listing() {
-    assert!(!is_stale("ls d | mv d f & put f/s/new 7").await, "needlessly stale");
+    assert!(!is_refused("ls d | mv d f & put f/s/new 7").await, "needlessly stale");
     let mut misjudged = Vec::new();
     // Only `d/s` exists.
     for parent in ["s", "t"] {
@@ -569,7 +554,7 @@ async fn a_missing_parent_may_be_merged_with_a_folder_that_is_known_only_from_a_
             ("!rm-r d/s | mv d f & put f/P/new 7", true),
         ] {
             let story = format!("ls d | {}", story.replace('P', parent));
-            misjudged.extend((is_stale(&story).await != expected).then_some(story));
+            misjudged.extend((is_refused(&story).await != expected).then_some(story));
         }
     }
     assert!(misjudged.is_empty(), "{misjudged:#?}");
@@ -577,49 +562,29 @@ async fn a_missing_parent_may_be_merged_with_a_folder_that_is_known_only_from_a_
 
 #[tokio::test]
 async fn a_files_versions_count_from_when_the_job_first_reads_or_writes_its_bytes() {
-    assert!(!is_stale("chmod a | !put a 7 | cat a").await);
-    assert!(is_stale("chmod a | !put a 7 | cat a | !put a 8").await);
-    assert!(is_stale("cat h | chmod d/a | !put d/a 7 | cat d/a").await);
-    assert!(is_stale("put a 6 | !put a 7 | cat a").await);
-    assert!(is_stale("put h 6 | !put d/a 7 | cat d/a").await);
-    assert!(is_stale("put new 6 | !put new 7 | cat new").await);
-    assert!(is_stale("cp a new | !put new 7 | cat new").await);
-    assert!(is_stale("cat a | mv b a | !put a 7 | cat a").await);
+    assert!(!is_refused("chmod a | !put a 7 | cat a").await);
+    assert!(is_refused("chmod a | !put a 7 | cat a | !put a 8").await);
+    assert!(is_refused("cat h | chmod d/a | !put d/a 7 | cat d/a").await);
+    assert!(is_refused("put a 6 | !put a 7 | cat a").await);
+    assert!(is_refused("put h 6 | !put d/a 7 | cat d/a").await);
+    assert!(is_refused("put new 6 | !put new 7 | cat new").await);
+    assert!(is_refused("cp a new | !put new 7 | cat new").await);
+    assert!(is_refused("cat a | mv b a | !put a 7 | cat a").await);
 }
 
 #[tokio::test]
 async fn no_task_of_a_batch_has_seen_what_another_wrote_in_a_parent_that_both_made() {
-    assert!(!is_stale("put f/a 7; cat f/b & put f/b 8").await);
+    assert!(!is_refused("put f/a 7; cat f/b & put f/b 8").await);
     for story in ["put f/a 7; cat f/s/a & put f/s/a 8", "put f/a 7; cat f/s/a & put f/s/a 8 | cat f/s/a"] {
-        assert!(!is_stale(story).await, "{story}");
-        assert!(is_stale(&format!("{story} | !rm-r f/s")).await, "{story}");
-    }
-}
-
-#[tokio::test]
-async fn a_name_behind_a_missing_one_counts_once_the_job_has_made_a_way_to_it() {
-    for (job, other) in [
-        ("cat f/c | symlink e f", "put f/c 7"),
-        ("cat f | symlink e/a f", "put e/a 7"),
-        ("cat f | symlink e/c f", "put e/c 7"),
-        ("cat f/k | mv e f", "put b 7"),
-        ("cat d/c | mv d t; mv e d", "put d/c 7"),
-        ("ls e | put e/new/a 6", "put e/new/b 7"),
-        ("cp f/a c; cat c | put f/s/a 6", "put f/a 7"),
-        ("mv f/s/a c; cat c | stat f/s/a; put f/s/a 6; cat f/s/a", "put f/s/a 7"),
-    ] {
-        assert!(!is_stale(&format!("{job} | !put unrelated 7")).await, "{job}");
-        assert!(is_stale(&format!("{job} | !{other}")).await, "{job}");
-        let tasks = job.split('|').map(|task| Event::Tasks(vec![task.to_owned()]));
-        let later = Vec::from_iter(tasks.chain([Event::End, Event::Other(other.to_owned())]));
-        assert!(judge("", &later).await.0.is_some(), "{job}");
+        assert!(!is_refused(story).await, "{story}");
+        assert!(is_refused(&format!("{story} | !rm-r f/s")).await, "{story}");
     }
 }
 
 #[tokio::test]
 async fn a_folder_that_a_task_has_made_and_listed_must_stay() {
-    assert!(!is_stale("mkdir e/s; ls e/s").await);
-    assert!(is_stale("mkdir e/s; ls e/s | !rm-r e").await);
+    assert!(!is_refused("mkdir e/s; ls e/s").await);
+    assert!(is_refused("mkdir e/s; ls e/s | !rm-r e").await);
 }
 
 #[tokio::test]
@@ -629,5 +594,17 @@ async fn a_job_is_not_resumed_if_others_have_replaced_a_folder_that_it_missed_an
         let mut story = vec![task, Event::Other("rm-r f".into()), Event::Other("put f/b 7".into())];
         story.insert(fails_at, Event::Fail);
         assert!(judge("", &story).await.0.is_some(), "{story:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_job_is_not_resumed_if_others_have_added_to_a_folder_that_it_read_and_made_again() {
+    for first in
+        ["ls e; rm-r e; mkdir e", "cat e/b; rm-r e; mkdir e", "ls e; mv e t; mkdir e", "ls e; mv e t; mv d/s e"]
+    {
+        let mut story = vec![Event::Tasks(vec![first.into()]), Event::Fail];
+        assert_eq!(judge("", &story).await.0, None, "{first}");
+        story.push(Event::Other("put e/b 7".into()));
+        assert!(judge("", &story).await.0.is_some(), "{first}");
     }
 }

@@ -99,6 +99,7 @@ impl Active {
         let digests = [hash(&older_bundle), blake3::hash(&hash(&it.bundle)).into()];
         let is_older = it.bundle.is_empty()
             || (formats::in_force() < Format(7) && self.ledger.client.status().await?.format < Format(7));
+        let has_empty_folders = older_bundle != it.bundle;
         let (bundle, digest) = if is_older { (older_bundle, digests[0]) } else { (it.bundle, digests[1]) };
         let keys = match format {
             Format(4) => "`queue`, `resources` or `logs`",
@@ -127,6 +128,10 @@ impl Active {
                     }
                     (JobState::Queued | JobState::Running, false) => return taken("cancel it, or choose another name"),
                     _ if it.again => {}
+                    (JobState::Published, true) if has_empty_folders && holder.digest == digests[0] => {
+                        let why = "pactfs cannot tell whether it is up to date, since it shipped no empty folders before format 7";
+                        return Err(not_up_to_date(&spec.name, why).into());
+                    }
                     (JobState::Published, true) => return Ok(self.join_published(&submitter, holder).await?),
                     (JobState::Published, false) => return taken("add --again, or choose another name"),
                     _ if holder.remains == Remains::Work => return Err(keeps_work(&spec.name).into()),
@@ -370,11 +375,7 @@ impl Active {
         let Some(difference) = self.compare_with_chain(caller, named, false).await? else {
             return Ok(self.joined(named));
         };
-        let name = &named.status.name;
-        Err(Error::exists(format!(
-            "nothing ran: job {name} was published earlier, but {difference}; \
-             to run it afresh, submit it with --again"
-        )))
+        Err(not_up_to_date(&named.status.name, &difference))
     }
 
     /// Finds what can be known to be wrong with a job before it is made.
@@ -443,6 +444,12 @@ fn lacks_only_failed_maps(job: &JobStatus) -> bool {
         unfinished > 0 && (job.tasks_failed == unfinished || job.error.as_ref().is_some_and(|it| it.starts_with(&told)))
     };
     is_set_up && maps.any(have_failed)
+}
+
+fn not_up_to_date(name: &str, why: &str) -> Error {
+    Error::exists(format!(
+        "nothing ran: job {name} was published earlier, but {why}; to run it afresh, submit it with --again"
+    ))
 }
 
 fn keeps_work(name: &str) -> Error {

@@ -28,8 +28,7 @@ pub(super) type Accepted = Vec<(FsPath, Vec<(Position, ReadRow)>)>;
 impl Active {
     /// Gives how many of the job's tasks have records, and the rows of all that have finished. Its last round is the present.
     async fn rows_of(&self, job: &Job, maps: u32) -> Result<(usize, JobRows)> {
-        let (submitter, mut history) =
-            (self.submitter(&job.submitter()), History::new(job.pinned_at.unwrap_or_default()));
+        let (submitter, mut history) = (self.submitter(&job.submitter()), History::default());
         let finished = self.ledger.standing_wins(&submitter, job, maps, Some(&mut history)).await?.len();
         for mut win in self.ledger.seal_of(job).await?.map(|seal| seal.wins).unwrap_or_default() {
             history.add(win.take_rows(), None);
@@ -73,6 +72,10 @@ impl Active {
         let Some(maps) = self.maps_if_it_has_read(job).await? else { return Ok(()) };
         // As with a job's past, only a few of one user's are in memory at once.
         let _turn = self.budget.reserve(&job.user.name).await;
+        // An older format cannot hold what "up to date" needs. Release 0.7.0 takes this record for incomplete too.
+        if is_publishing && formats::in_force() < Format(8) {
+            return self.ledger.store(job, &job.name().reads(), &Settled::partial()).await;
+        }
         let (finished, mut rows) = self.rows_of(job, maps).await?;
         let output = is_publishing.then_some(&job.spec.output);
         let ending = Ending { output, pinned_at: job.pinned_at.unwrap_or_default(), accepted: &[] };
@@ -82,7 +85,7 @@ impl Active {
         if job.resumed_after.is_some()
             && let Some((_, failure)) = self.ledger.load::<(usize, Settled)>(&job.name().kept_reads()).await?
         {
-            reads.note_new_attributes(failure, &submitter.at(&job.pin), &job.accepting).await?;
+            reads.carry_over(&failure, &submitter.at(&job.pin), &job.accepting).await?;
         }
         if is_publishing {
             return self.ledger.store(job, &job.name().reads(), &reads).await;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use pactfs_client::Files;
 use pactfs_job_api::JobState;
 use pactfs_job_api::job::{AwaitedJob, InputRules, JobName, Submitter};
-use pactfs_job_api::reads::{LaterJobs, Settled};
-use pactfs_types::{Error, Format, FsPath, Result};
+use pactfs_job_api::reads::Settled;
+use pactfs_types::{Error, FsPath, Result};
 
 use super::Active;
 use crate::ledger::name_record::{NameRecord, Remains};
@@ -49,8 +49,8 @@ impl Active {
         last: &NameRecord,
         only_reads: bool,
     ) -> Result<Difference> {
-        let (scope, later) = (if only_reads { Scope::Reads } else { Scope::Output }, &mut LaterJobs::default());
-        if let Some(why) = self.compare(caller, last, scope, later).await? {
+        let scope = if only_reads { Scope::Reads } else { Scope::Output };
+        if let Some(why) = self.compare(caller, last, scope).await? {
             return Ok(Some(why));
         }
         let (mut unseen, mut seen) = (last.predecessors.clone(), BTreeSet::new());
@@ -61,7 +61,7 @@ impl Active {
             let fate = match self.ledger.named(&JobName { name: name.clone(), ..last.name() }).await? {
                 None => "has been forgotten, so there is no record of what it read".to_owned(),
                 Some(named) if named.status.id != id => "has been submitted again".to_owned(),
-                Some(named) => match self.compare(caller, &named, Scope::Sources, later).await? {
+                Some(named) => match self.compare(caller, &named, Scope::Sources).await? {
                     Some(why) => format!("must run again first: {why}"),
                     None => {
                         unseen.extend(named.predecessors);
@@ -84,7 +84,7 @@ impl Active {
         let Some(named) = self.ledger.named(&name).await?.filter(|named| named.status.id == predecessor.id) else {
             return Ok(None);
         };
-        let Some(why) = self.compare(caller, &named, Scope::Reads, &mut LaterJobs::default()).await? else {
+        let Some(why) = self.compare(caller, &named, Scope::Reads).await? else {
             return self.ledger.unmark_joined(&named).await.map(|()| None);
         };
         let name = name.name;
@@ -93,14 +93,7 @@ impl Active {
         )))
     }
 
-    /// It adds this job to the `later` ones.
-    async fn compare(
-        &self,
-        caller: &Submitter,
-        named: &NameRecord,
-        scope: Scope,
-        later: &mut LaterJobs,
-    ) -> Result<Difference> {
+    async fn compare(&self, caller: &Submitter, named: &NameRecord, scope: Scope) -> Result<Difference> {
         let no_record = || Ok(Some("there is no record of what it read".to_owned()));
         let Remains::Published(provenance) = &named.remains else { return no_record() };
         let (files, publication) = (self.submitter(caller).consistent().await?, &provenance.publication);
@@ -129,15 +122,8 @@ impl Active {
         if !publication.read_data {
             return Ok(None);
         }
-        let Some((format, reads)) = self.ledger.load_with_format::<Settled>(&named.name().reads()).await? else {
-            return no_record();
-        };
-        let mut difference = reads.compare_before(&files, &[], later).await?;
-        if difference.is_none() && format < Format(5) && self.ledger.client.status().await?.format >= Format(7) {
-            difference = reads.compare_unrecorded(&files, provenance.pinned_at).await?;
-        }
-        later.add(reads);
-        Ok(difference)
+        let Some(reads) = self.ledger.load::<Settled>(&named.name().reads()).await? else { return no_record() };
+        reads.staleness(&files).await
     }
 
     /// A job of the same spec that was submitted now would wait for whichever jobs have those names now.

@@ -11,12 +11,11 @@ use pactfs_client::{Client, Transaction};
 use pactfs_job_api::failpoint::{barrier, failpoint};
 use pactfs_job_api::job::{self, InputRules, Job, JobName};
 use pactfs_job_api::protocol::Holder;
-use pactfs_job_api::record::decode_with_format;
 use pactfs_job_api::{JobState, JobStatus};
 use pactfs_net::formats;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
-use pactfs_types::{Error, Format, FsPath, Result};
+use pactfs_types::{Error, FsPath, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -308,14 +307,10 @@ impl Ledger {
 
     /// What [`Self::store`] wrote there, if anything.
     pub async fn load<T: DeserializeOwned>(&self, path: &FsPath) -> Result<Option<T>> {
-        Ok(self.load_with_format(path).await?.map(|(_, value)| value))
-    }
-
-    pub async fn load_with_format<T: DeserializeOwned>(&self, path: &FsPath) -> Result<Option<(Format, T)>> {
         let files = self.client.consistent().await?;
         match absent_as_none(files.read_note(path).await)? {
-            Some(note) if note.is_empty() => decode_with_format(&files.read(&path.join(LARGE_VALUE)?).await?).map(Some),
-            note => note.map(|note| decode_with_format(&note)).transpose(),
+            Some(note) if note.is_empty() => decode(&files.read(&path.join(LARGE_VALUE)?).await?).map(Some),
+            note => note.map(|note| decode(&note)).transpose(),
         }
     }
 }

@@ -20,7 +20,6 @@ use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
-use pactfs_types::Format;
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::context::Processes;
@@ -80,7 +79,6 @@ impl RunningAttempt {
             tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
         let sharing = processes.share(&txn, &folder.socket, account)?;
-        sharing.note_snapshot_rights();
         let placement = self.job.placement(processes).await?;
 
         let mut data = None;
@@ -136,7 +134,7 @@ impl RunningAttempt {
         let ran = ran.and_then(|ran| Ok(sharing.check_finished().map(|()| ran)?));
         // A command may take a failed read for the end of its file.
         let ran = ran.and_then(|ran| sharing.failed_read().map_or(Ok(ran), |error| Err(error.into())));
-        let (mut snapshots, rights, used_txn) = (sharing.snapshots_read(), sharing.snapshot_rights(), sharing.close());
+        let (snapshots, used_txn) = (sharing.snapshots_read(), sharing.close());
         if ran.is_ok() {
             self.note_exit();
         }
@@ -144,14 +142,7 @@ impl RunningAttempt {
         let (input_bytes, printed) = ran?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
-        let is_too_much = rights.is_none();
-        if let Some(rights) = rights.filter(|rights| !rights.is_empty())
-            && self.job.client.status().await?.format >= Format(7)
-        {
-            snapshots.extend(rights);
-        }
         let (rows, link_targets) = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
-        let rows = if is_too_much { TaskRows::TooMany } else { rows };
         Ok(CommandResults {
             txn,
             used_txn,

@@ -21,13 +21,10 @@ const CLOSED: Option<u16> = Some(0o700);
 impl Transaction {
     /// Call this for a name that is removed or replaced, unless it is an empty folder's.
     pub(super) fn note_removed(&mut self, entry: DirEntry, place: &Resolved<'_>) {
-        let (is_tree, is_new) = (entry.kind == Kind::Dir, self.made(entry.inode));
-        if !is_tree && is_new {
+        if entry.kind != Kind::Dir && self.made(entry.inode) {
             return;
         }
-        let is_in_jobs = self.is_in_system(JOBS_FOLDER, place);
-        self.writes.has_uncounted_tree |= is_tree && (is_new || is_in_jobs);
-        if !is_in_jobs {
+        if !self.is_in_system(JOBS_FOLDER, place) {
             let detour = self.trace.detour(place.path).map(str::to_owned);
             self.writes.note_removed(Removed { entry, path: place.path.clone(), detour });
         }

@@ -202,7 +202,7 @@ impl Trace {
             | Op::HoldFolder { path }
             | Op::Find { seen_at: path, .. }
             | Op::DeadEnd { path }
-            | Op::ExpectAttributesSince { path, .. }
+            | Op::ExpectUnchangedSince { path, .. }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
             Op::ListFolderQuotas | Op::ListSchedules | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => {

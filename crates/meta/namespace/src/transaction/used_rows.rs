@@ -8,8 +8,7 @@ use std::num::Wrapping;
 
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, JOBS_FOLDER, Kind, SYSTEM_FOLDER};
 use pactfs_types::used_rows::{
-    AttributesRow, InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, UsedRows, attributes_digest, digest,
-    listing_share, permissions_digest, storage_digest,
+    InodeChange, NameRow, Occupant, ReadRow, USED_ROWS_BYTES_MAX, UsedRows, digest, listing_share,
 };
 use pactfs_types::{Error, Format, InodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,7 +17,7 @@ use super::Transaction;
 use super::resolve::{READ, is_system_folder};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
-use crate::rows::{DirEntry, Inode, NAMED_PINS, xattrs_key};
+use crate::rows::{DirEntry, Inode, NAMED_PINS};
 
 /// Summing up so many names takes about a second.
 const LISTED_NAMES_MAX: usize = 4 << 20;
@@ -72,8 +71,6 @@ impl Transaction {
         if bytes > USED_ROWS_BYTES_MAX {
             return Ok(None);
         }
-        // Each comes with a row that was counted at more than both take on the wire.
-        self.add_attributes(&mut used);
         self.add_link_targets(&mut used.read);
         Ok(Some(used))
     }
@@ -86,60 +83,6 @@ impl Transaction {
                 BTreeSet::from_iter(targets.filter(|it| it.starts_with('/'))).into_iter().map(ReadRow::LinkTarget),
             );
         }
-    }
-
-    fn add_attributes(&self, used: &mut UsedRows) {
-        if self.view().format_in_force() < Some(Format(6)) {
-            return;
-        }
-        let looked_at = used.read.iter().filter_map(|row| match row {
-            ReadRow::Name(row) => row.occupant.inode(),
-            ReadRow::Listing(folder, _) => Some(*folder),
-            _ => None,
-        });
-        let digest_in = |view: ReadView<'_>, id| {
-            let inode = view.get::<Inode>(&Inode::key(id))?;
-            let xattrs = view.get(&xattrs_key(id)).filter(|_| self.may(&inode, READ)).unwrap_or_default();
-            Some(attributes_digest(permissions_digest(inode.mode, &inode.owner, &inode.group), &xattrs).0)
-        };
-        let older = BTreeSet::from_iter(looked_at.chain(used.inodes_written.iter().map(|(inode, _)| *inode)));
-        let mut rows = Vec::from_iter(older.into_iter().filter_map(|inode| {
-            let found = digest_in(self.snapshot.view(), inode)?;
-            Some(ReadRow::Attributes(AttributesRow {
-                inode,
-                found,
-                left: digest_in(self.view(), inode).unwrap_or(found),
-            }))
-        }));
-        if self.view().format_in_force() >= Some(Format(7)) {
-            let named = used.names_written.iter().chain(&used.parents_made).filter_map(|row| row.occupant.inode());
-            let made = BTreeSet::from_iter(named.filter(|&inode| self.made(inode)));
-            rows.extend(made.iter().filter_map(|&inode| {
-                Some(ReadRow::Attributes(AttributesRow { inode, found: 0, left: digest_in(self.view(), inode)? }))
-            }));
-            // Links within the job's own folder count too, since its output may be linked from outside later.
-            let touched = self.writes.touches.iter().filter(|(_, touch)| touch.kind == Kind::File && touch.links != 0);
-            let changed = touched.map(|(&inode, _)| inode).chain(used.inodes_written.iter().map(|(inode, _)| *inode));
-            rows.extend(BTreeSet::from_iter(changed).into_iter().filter_map(|inode| self.counts_row(inode)));
-            rows.extend(self.writes.has_uncounted_tree.then_some(ReadRow::UncountedTree));
-            rows.extend((!rows.is_empty()).then(|| ReadRow::Began(self.snapshot.position())));
-        }
-        used.read.extend(rows);
-    }
-
-    fn counts_row(&self, inode: InodeId) -> Option<ReadRow> {
-        let touch = self.writes.touches.get(&inode).filter(|touch| touch.kind == Kind::File);
-        let links_gained = touch.map_or(0, |touch| touch.links);
-        let storage_in =
-            |view: ReadView<'_>| view.get::<Inode>(&Inode::key(inode)).map(|it| storage_digest(it.copies, it.coding));
-        let found = storage_in(self.snapshot.view());
-        let storage = storage_in(self.view()).filter(|&left| found.is_some_and(|found| found != left));
-        let is_gone = self.made(inode) && links_gained < 0;
-        (!is_gone && (links_gained != 0 || storage.is_some())).then_some(ReadRow::Counts {
-            inode,
-            links_gained,
-            storage,
-        })
     }
 
     fn rows_written(&self, jobs: &mut JobFolders) -> UsedRows {

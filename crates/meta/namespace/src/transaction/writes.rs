@@ -94,8 +94,6 @@ pub(crate) struct WriteSet {
     pub turns: Vec<(InodeId, Turn)>,
     /// Whether it may have left names that are no links, in a removed tree or among what is kept.
     pub strands_names: bool,
-    /// Whether it has removed a tree that it had made, or one in a job's folder. A step that fails leaves it set.
-    pub(super) has_uncounted_tree: bool,
     /// It is kept here because any change to `rows` may cut it.
     pub(super) trail: Trail,
     bytes: usize,
@@ -134,7 +132,6 @@ impl WriteSet {
             shifts: BTreeMap::new(),
             turns: Vec::new(),
             strands_names: false,
-            has_uncounted_tree: false,
             trail: Trail::default(),
             bytes: 0,
             edits: 0,

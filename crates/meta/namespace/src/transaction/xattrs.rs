@@ -8,7 +8,7 @@ use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, Position, Result};
 
 use super::Transaction;
 use super::resolve::{READ, Resolution, STICKY, WRITE};
-use crate::rows::{DirEntry, Inode, xattrs_key};
+use crate::rows::{DirEntry, Inode, InodeActivity, xattrs_key};
 
 pub(super) fn xattr_bytes(xattrs: &Xattrs) -> usize {
     xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
@@ -22,13 +22,16 @@ impl Transaction {
         Ok(self.read(xattrs_key(id)).unwrap_or_default())
     }
 
-    pub(super) fn expect_attributes_since(&mut self, path: &FsPath, since: Position) -> Result<()> {
-        let id = self.reach(path, Resolution::ToName)?.found()?.inode;
-        self.read_inode(id)?;
-        let _: Option<Xattrs> = self.read(xattrs_key(id));
-        let is_newer = |key| self.snapshot.view().row(&key).is_some_and(|row| row.written > since);
-        if is_newer(Inode::key(id)) || is_newer(xattrs_key(id)) {
-            return Err(Error::invalid(format!("{path} has been made, moved or given other attributes")));
+    pub(super) fn expect_unchanged_since(&mut self, path: &FsPath, since: Position) -> Result<()> {
+        let place = self.reach(path, Resolution::ToName)?;
+        let DirEntry { inode, kind } = place.found()?;
+        self.reads.unverifiable = Some("the versions of rows");
+        let name = place.name.as_ref().map(|name| DirEntry::key(place.folder_id(), name));
+        // A folder's activity changes with any name in it, and a file's with its bytes, times and links.
+        let activity = (kind != Kind::Dir).then(|| InodeActivity::key(inode));
+        let mut keys = [Inode::key(inode), xattrs_key(inode)].into_iter().chain(name).chain(activity);
+        if keys.any(|key| self.snapshot.view().row(&key).is_some_and(|row| row.written > since)) {
+            return Err(Error::invalid(format!("{path} has changed")));
         }
         Ok(())
     }
@@ -68,7 +71,11 @@ impl Transaction {
             )));
         }
         match xattrs.is_empty() {
-            true => self.delete(xattrs_key(id)),
+            true => {
+                self.delete(xattrs_key(id));
+                // A deleted row has no version, so the inode's must show the change.
+                self.put_inode(id, &inode);
+            }
             false => self.put(xattrs_key(id), &xattrs),
         }
         self.writes.touch(DirEntry { inode: id, kind: inode.kind });

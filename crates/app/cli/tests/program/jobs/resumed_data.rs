@@ -239,30 +239,6 @@ fn a_change_to_a_file_of_which_only_some_splits_have_finished_cannot_be_accepted
 }
 
 #[test]
-fn a_folder_above_the_output_that_a_task_missed_counts_unless_publishing_makes_it() {
-    if !can_mount() {
-        return;
-    }
-    let rig = Rig::without_accounts(1, 1);
-    rig.put("/in", "x\n");
-    for (name, other) in [("alone", ":"), ("beside", "echo special | pactfs put - /out/settings")] {
-        let map = format!(
-            "map.data = true\nmap.command = 'cat $PACTFS_DATA/out/settings || true; \
-             touch $LOCAL/{name}.1; until [ -e $LOCAL/{name}.2 ]; do sleep 0.05; done'"
-        );
-        let spec = rig.spec(name, "/in", &map);
-        rig.sh(&format!(
-            "pactfs job submit {spec}; until [ -e local/{name}.1 ]; do sleep 0.05; done; {other}; touch local/{name}.2
-             pactfs job wait {name}"
-        ));
-        match name {
-            "alone" => check_says(&rig.sh(&format!("pactfs job run {spec}; pactfs rm -r /out")), &["up to date"]),
-            _ => check_says(&rig.refused(&format!("pactfs job run {spec}")), &["/out has changed"]),
-        }
-    }
-}
-
-#[test]
 fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recorded() {
     if !can_mount() {
         return;
@@ -288,7 +264,7 @@ fn a_sample_that_is_added_to_a_globbed_folder_must_be_accepted_and_that_is_recor
 }
 
 #[test]
-fn a_resumed_job_is_up_to_date_until_something_changes_that_resuming_did_not_allow() {
+fn a_resumed_job_is_up_to_date_unless_what_its_finished_tasks_read_has_been_moved() {
     if !can_mount() {
         return;
     }
@@ -319,6 +295,10 @@ fn a_resumed_job_is_up_to_date_until_something_changes_that_resuming_did_not_all
         rig.sh(&resume);
         assert_eq!(rig.output(name), "good 1\ngood\n");
         assert_eq!(rig.json(&format!("job status {name}"))["accepted"], serde_json::json!(accepted));
+        if change != ":" {
+            check_says(&rig.refused(&run), &[&format!("/{name}/"), "has changed"]);
+            continue;
+        }
         check_says(&rig.sh(&run), &["up to date"]);
         rig.put(&format!("/{name}/run/s1"), "later\n");
         check_says(&rig.refused(&run), &[&format!("/{name}/run/s1 has changed")]);

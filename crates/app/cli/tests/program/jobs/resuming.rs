@@ -249,6 +249,9 @@ fn what_finished_tasks_read_through_data_must_be_unchanged_to_resume_or_join() {
     rig.sh("pactfs job resume job");
     assert_eq!(rig.output("job"), "one\na\none\nb\n");
 
+    // What was moved away and back has the same bytes, but a newer version.
+    check_says(&rig.refused(&format!("pactfs job run {spec}")), &["has changed"]);
+    rig.sh(&format!("pactfs rm -r /out/job; pactfs job run --again {spec}"));
     check_says(
         &rig.sh(&format!("pactfs rm /refs/unrelated; pactfs job run {spec}")),
         &["nothing ran", "is up to date"],
@@ -303,7 +306,7 @@ fn the_paths_that_finished_tasks_handed_on_still_lead_into_the_output() {
 }
 
 #[test]
-fn a_job_that_has_closed_a_folder_of_its_own_is_resumed_and_is_then_up_to_date() {
+fn a_job_that_has_closed_a_folder_of_its_own_is_resumed() {
     let rig = Rig::new(1, 1);
     rig.add_user("ada", "lab");
     rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /ada /out; pactfs chown ada /ada; pactfs chmod 777 /out");
@@ -316,6 +319,5 @@ fn a_job_that_has_closed_a_folder_of_its_own_is_resumed_and_is_then_up_to_date()
         let run = format!("{AS_ADA}; pactfs job run {}", rig.spec(&name, "/in", &stages));
         rig.refused(&run);
         rig.sh(&format!("{AS_ADA}; touch local/{name}; pactfs job resume {name}"));
-        check_says(&rig.sh(&run), &["up to date"]);
     }
 }

@@ -15,7 +15,7 @@ const REWRITES: [(&str, bool, &str); 7] = [
 ];
 
 #[test]
-fn a_change_to_what_a_job_has_rewritten_is_noticed_though_it_comes_before_the_job_ends() {
+fn a_job_that_has_rewritten_what_it_read_is_resumed_only_if_nobody_else_has() {
     let rig = Rig::without_accounts(1, 1);
     rig.put("/in", "x\n");
     let changes = ["true", "echo other | pactfs put - /DIR/a", "pactfs mv /DIR/older /DIR/a", "pactfs rm /DIR/a"];
@@ -24,18 +24,19 @@ fn a_change_to_what_a_job_has_rewritten_is_noticed_though_it_comes_before_the_jo
             let name = format!("{how}-{number}");
             rig.sh(&format!("for file in a b older; do echo old | pactfs put - /{name}/$file; done"));
             let setup = format!("setup = {{ mount = {mount}, command = '{}' }}", command.replace("DIR", &name));
-            let map = format!("map.command = '''{FAILPOINT}; failpoint {name}'''");
-            let spec = rig.spec(&name, "/in", &format!("duplicates = false\n{setup}\n{map}"));
+            let map = format!("map.command = '''{FAILPOINT}; failpoint {name}; test -e $LOCAL/{name}.mended'''");
+            let keys = "duplicates = false\nkeep_going = true\nmax_attempts = 1";
+            let spec = rig.spec(&name, "/in", &format!("{keys}\n{setup}\n{map}"));
             rig.arm(&name);
             rig.sh(&format!("pactfs job submit {spec}"));
             rig.reach(&name);
             rig.sh(&change.replace("DIR", &name));
             rig.release(&name);
-            rig.sh(&format!("pactfs job wait {name}"));
-            let again = format!("pactfs job run {spec}");
+            rig.refused(&format!("pactfs job wait {name}"));
+            let resume = format!("touch local/{name}.mended; pactfs job resume {name}");
             match number {
-                0 => check_says(&rig.sh(&again), &["up to date"]),
-                _ => check_says(&rig.refused(&again), &[&format!("/{name}/a has changed")]),
+                0 => check_says(&rig.refused(&format!("{resume}; pactfs job run {spec}")), &["cannot tell"]),
+                _ => check_says(&rig.refused(&resume), &[&format!("/{name}/a has changed")]),
             }
         }
     }
@@ -52,7 +53,7 @@ fn tasks_that_moved_their_samples_away_do_not_keep_their_job_from_being_resumed(
     let rest = format!("format = 'each-line'\nkeep_going = true\nmax_attempts = 1\nmap.command = '''{command}'''");
     let run = format!("pactfs job run {}", rig.spec("job", "/samples", &rest));
     rig.refused(&run);
-    check_says(&rig.sh(&format!("echo good | pactfs put - /new/s2; pactfs job resume job; {run}")), &["up to date"]);
+    rig.sh("echo good | pactfs put - /new/s2; pactfs job resume job");
     assert_eq!(rig.cat("/done/count"), b"2\n");
 }
 
@@ -66,7 +67,6 @@ fn what_a_task_reads_through_a_link_that_it_has_moved_copied_or_removed_is_track
         ("moved", "pactfs ln -s /ref $O/x; pactfs mv $O/x $O/y; pactfs cat $O/y/a"),
         ("copied", "pactfs cp -r /project $O/p; pactfs cat $O/p/ref/a"),
         ("relinked", "for to in /ref /other; do pactfs ln -s $to $O/x; pactfs cat $O/x/a; pactfs rm $O/x; done"),
-        ("outside", "pactfs ln -s /ref /kept; pactfs cat /kept/a"),
         ("passing", "pactfs ln -s /ref /passing; pactfs cat /passing/a; pactfs rm /passing"),
     ] {
         rig.put("/ref/a", "old\n");

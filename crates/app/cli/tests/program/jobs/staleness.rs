@@ -1,4 +1,4 @@
-//! A job is called up to date, joined or resumed only if nobody else has changed what its tasks read.
+//! A job is up to date only if nothing that its tasks read has a newer version, and is resumed only if nobody else has changed that.
 
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
 use crate::support::can_mount;
@@ -38,6 +38,10 @@ fn a_published_job_is_stale_whichever_way_its_tasks_saw_what_has_changed() {
     rig.put("/ready/s2", "");
     for (name, file, spec) in jobs_by_each_route(&rig) {
         rig.sh(&format!("pactfs job run {spec}; pactfs mkdir /unrelated-{name}"));
+        if ["rewritten", "patched"].contains(&name) {
+            check_says(&rig.refused(&format!("pactfs job run {spec}")), &["cannot tell", &file, "--again"]);
+            continue;
+        }
         check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
         rig.put(&file, "something new\n");
         check_says(&rig.refused(&format!("pactfs job run {spec}")), &[&format!("/{name}"), "has changed", "--again"]);
@@ -61,24 +65,6 @@ fn resuming_is_refused_whichever_way_a_finished_task_saw_what_has_changed() {
 }
 
 #[test]
-fn what_a_job_wrote_itself_does_not_make_it_stale_nor_hide_what_others_wrote() {
-    let rig = Rig::new(1, 1);
-    rig.put("/samples", "s1\ns2\n");
-    rig.put("/count", "0\n");
-    let command = "set -e; pactfs ls /; pactfs ls /out || true; pactfs stat /out/job || true; pactfs ls /marks || true
-        echo $(( $(pactfs cat /count) + 1 )) | pactfs put - /count; pactfs put /dev/null /marks/$PACTFS_LINE";
-    let spec = rig.spec("job", "/samples", &format!("format = 'each-line'\nmap.command = '''{command}'''"));
-    rig.sh(&format!("pactfs mkdir /out; pactfs job run {spec}"));
-    for other in ["/other", "/out/other", "/marks/other"] {
-        check_says(&rig.sh(&format!("pactfs job run {spec}")), &["nothing ran"]);
-        rig.put(other, "");
-        check_says(&rig.refused(&format!("pactfs job run {spec}")), &["has changed"]);
-        rig.sh(&format!("pactfs rm {other}"));
-    }
-    assert_eq!(rig.cat("/count"), b"2\n");
-}
-
-#[test]
 fn what_a_task_reads_through_a_link_in_its_jobs_output_is_tracked() {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
@@ -96,17 +82,6 @@ fn what_a_task_reads_through_a_link_in_its_jobs_output_is_tracked() {
         rig.put("/ref/a", "new\n");
         check_says(&rig.refused(&run), &["/ref/a has changed"]);
     }
-}
-
-#[test]
-fn a_snapshot_that_is_made_anew_makes_its_readers_stale() {
-    let rig = Rig::new(1, 1);
-    rig.put("/in", "x\n");
-    rig.sh("pactfs put /dev/null /ref; pactfs snapshot create release");
-    let run = format!("pactfs job run {}", rig.spec("job", "/in", "map.command = 'pactfs cat --at release /ref'"));
-    check_says(&rig.sh(&format!("{run}; echo new | pactfs put - /ref; {run}")), &["nothing ran"]);
-    rig.sh("pactfs snapshot delete release; pactfs snapshot create release");
-    check_says(&rig.refused(&run), &["snapshot release"]);
 }
 
 #[test]
@@ -358,20 +333,21 @@ fn a_site_path_that_is_set_while_a_job_runs_outdates_it_too() {
 }
 
 #[test]
-fn a_name_that_a_task_missed_counts_in_a_folder_that_publication_makes() {
+fn a_job_that_missed_a_folder_which_publication_makes_is_not_up_to_date() {
     let rig = Rig::without_accounts(1, 1);
     rig.put("/in", "x\n");
     for (name, keys, look) in [
         ("command", "", "pactfs cat /out/exclude"),
         ("data", "data = true", "cat $PACTFS_DATA/out/exclude"),
+        ("climbing", "data = true", "cat $PACTFS_DATA/out/../exclude"),
         ("glob", "data = true", "cat $PACTFS_DATA/*/exclude"),
         ("mount", "mount = true", "cat $PACTFS_MOUNT/out/exclude"),
     ] {
         if keys.is_empty() || can_mount() {
             let map = format!("[map]\n{keys}\ncommand = '{look}; cat'");
             let run = format!("pactfs job run {}", rig.spec(name, "/in", &map));
-            check_says(&rig.sh(&format!("{run}; {run}; pactfs put /dev/null /out/exclude")), &["up to date"]);
-            check_says(&rig.refused(&run), &["/out has changed"]);
+            rig.sh(&run);
+            check_says(&rig.refused(&run), &[if name == "glob" { "/ has changed" } else { "itself changed /out" }]);
             rig.sh("pactfs rm -r /out");
         }
     }
@@ -385,7 +361,7 @@ fn a_new_mode_outdates_a_job_whose_tasks_saw_that_file() {
     let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs ls -l /tools/call'");
     let run = format!("pactfs job run {spec}");
     check_says(&rig.sh(&format!("{run}; pactfs chmod 600 /in; {run}")), &["up to date"]);
-    check_says(&rig.refused(&format!("pactfs chmod 755 /tools/call; {run}")), &["/tools/call has changed its mode"]);
+    check_says(&rig.refused(&format!("pactfs chmod 755 /tools/call; {run}")), &["/tools/call has changed"]);
 
     let mark = r#"pactfs run --mount -- python3 -c "import os; os.setxattr(os.environ['PACTFS_MOUNT'] + '/tools/call', 'user.qc', b'x')""#;
     for change in ["pactfs chmod 700 /tools/call"].into_iter().chain(can_mount().then_some(mark)) {
@@ -407,100 +383,7 @@ fn so_does_one_that_a_folder_gets_between_a_failure_and_resuming() {
     rig.refused(&run);
     rig.refused("pactfs chmod 777 /projects/a; pactfs job resume job");
     rig.sh("touch local/go; pactfs job resume job");
-    check_says(&rig.refused(&run), &["/projects/a has changed its mode"]);
-}
-
-#[test]
-fn a_mode_that_changes_after_a_task_saw_it_counts_whatever_the_job_did_to_that_file() {
-    let rig = Rig::new(1, 1);
-    rig.put("/in", "x\n");
-    for (name, doing, file) in [
-        ("born", "pactfs ls -l $D/late", "late"),
-        ("moved", "pactfs ls -l $D/f; pactfs mv $D/f $D/g", "g"),
-        ("appended", "pactfs ls -l $D/f; echo more | pactfs write --append $D/f", "f"),
-        ("closed", "pactfs ls -l $D/f; pactfs chmod 600 $D/f", "f"),
-    ] {
-        for is_changed in [false, true] {
-            let name = format!("{name}-{is_changed}");
-            rig.put(&format!("/{name}/f"), "old");
-            let stages = format!(
-                "env.D = '/{name}'\nduplicates = false\nsetup.command = '{FAILPOINT}; failpoint begun'\n\
-                map.command = '{doing}'\nreduce.command = '{FAILPOINT}; failpoint mapped; cat'"
-            );
-            let spec = rig.spec(&name, "/in", &stages);
-            ["begun", "mapped"].into_iter().for_each(|failpoint| rig.arm(failpoint));
-            rig.sh(&format!("pactfs job submit {spec}"));
-            rig.reach("begun");
-            rig.put(&format!("/{name}/late"), "new");
-            rig.release("begun");
-            rig.reach("mapped");
-            if is_changed {
-                rig.sh(&format!("pactfs chmod 755 /{name}/{file}"));
-            }
-            rig.release("mapped");
-            let run = format!("pactfs job wait {name}; pactfs job run {spec}");
-            match is_changed {
-                true => check_says(&rig.refused(&run), &[&format!("/{name}/{file} has changed its mode")]),
-                false => check_says(&rig.sh(&run), &["up to date"]),
-            }
-        }
-    }
-}
-
-#[test]
-fn a_chain_is_not_outdated_by_the_mode_that_its_own_later_job_gives_a_folder() {
-    let rig = Rig::new(1, 1);
-    rig.put("/in", "x\n");
-    rig.put("/project/ref", "r\n");
-    let first = rig.spec("align", "/in", "map.command = 'pactfs cat /project/ref'");
-    let last = rig.spec("call", "/out/align", "after = ['align']\nmap.command = 'pactfs chmod 775 /project; cat'");
-    let run = format!("pactfs job run {last}");
-    check_says(&rig.sh(&format!("pactfs job submit {first}; {run}; {run}")), &["up to date"]);
-    check_says(&rig.refused(&format!("pactfs chmod 777 /project; {run}")), &["/project has changed its mode"]);
-}
-
-#[test]
-fn a_new_link_or_count_of_copies_outdates_a_job_but_its_own_links_do_not() {
-    let rig = Rig::new(1, 1);
-    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /ref");
-    let stages = "replace = true\nmap.command = 'pactfs stat /ref > /dev/null; pactfs ln /ref $PACTFS_OUT/ref'";
-    let spec = rig.spec("job", "/in", stages);
-    for change in ["ln /ref /other", "rm /other", "set-copies 2 /ref"] {
-        check_says(&rig.sh(&format!("pactfs job run --again {spec}; pactfs job run {spec}")), &["up to date"]);
-        check_says(&rig.refused(&format!("pactfs {change}; pactfs job run {spec}")), &["has changed"]);
-    }
-}
-
-#[test]
-fn a_job_is_stale_once_its_tasks_would_be_let_into_a_snapshot_or_kept_out() {
-    let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /refs/a; pactfs snapshot create v1");
-    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs cat --at v1 /refs/a || echo none'");
-    let run = format!("pactfs --cluster ada.toml job run {spec}");
-    for change in ["600 /refs/a", "644 /refs/a", "700 /refs", "755 /refs"] {
-        check_says(&rig.sh(&format!("{run} --again; echo new | pactfs put - /refs/a; {run}")), &["up to date"]);
-        check_says(&rig.refused(&format!("pactfs chmod {change}; {run}")), &["/refs/a in the snapshot v1"]);
-    }
-}
-
-#[test]
-fn a_job_is_stale_if_a_task_saw_anothers_mode_on_a_file_that_it_made_or_set_back() {
-    let rig = Rig::new(1, 1);
-    rig.sh("echo x | pactfs put - /in; echo x | pactfs put - /older");
-    for (name, setup) in [("older", "true"), ("made", "echo x | pactfs put - /made")] {
-        let stages = format!(
-            "duplicates = false\nsetup.command = '{setup}; pactfs chmod 755 /{name}'\n\
-             map.command = '{FAILPOINT}; failpoint mapping; pactfs ls -l /{name}; pactfs chmod 644 /{name}'"
-        );
-        let spec = rig.spec(name, "/in", &stages);
-        rig.arm("mapping");
-        rig.sh(&format!("pactfs job submit {spec}"));
-        rig.reach("mapping");
-        rig.sh(&format!("pactfs chmod 700 /{name}"));
-        rig.release("mapping");
-        check_says(&rig.refused(&format!("pactfs job wait {name}; pactfs job run {spec}")), &["changed its mode"]);
-    }
+    check_says(&rig.refused(&run), &["/projects/a has changed"]);
 }
 
 #[test]
@@ -516,143 +399,76 @@ fn resuming_is_refused_for_a_new_name_in_a_folder_that_a_task_listed_and_made_ag
 }
 
 #[test]
-fn a_job_is_not_outdated_by_tidying_its_own_links_or_by_its_own_mode_on_what_it_read_in_a_snapshot() {
+fn a_job_that_read_in_a_snapshot_cannot_be_told_up_to_date_and_is_resumed_only_on_the_same_one() {
     let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /ada/ref; pactfs chmod 755 /ada/ref
-        pactfs chown ada /ada; pactfs chown ada /ada/ref; pactfs snapshot create v1");
-    let linking = "pactfs mkdir $T && pactfs ln /ada/ref $T/ref && pactfs cat /ada/ref";
-    let mut run = String::new();
-    for (name, stages) in [
-        ("scratch", format!("map.command = 'T=/ada/t; {linking} && pactfs rm -r $T'")),
-        ("out", format!("map.command = 'T=$PACTFS_OUT/t; {linking}'\nreduce.command = 'pactfs rm -r $PACTFS_OUT/t'")),
-        ("mode", "map.command = 'pactfs cat --at v1 /ada/ref && pactfs chmod 644 /ada/ref'".to_owned()),
-    ] {
-        run = format!("pactfs --cluster ada.toml job run {}", rig.spec(name, "/in", &stages));
-        check_says(&rig.sh(&format!("{run}; {run}")), &["up to date"]);
-    }
-    check_says(&rig.refused(&format!("pactfs chmod 0 /ada/ref; {run}")), &["has changed"]);
+    rig.sh("echo x | pactfs put - /in; pactfs put /dev/null /ref; pactfs snapshot create release");
+    let stages = "keep_going = true\nmax_attempts = 1\nreplace = true
+        map.command = 'pactfs cat --at release /ref'\nreduce.command = 'pactfs cat /mended'";
+    let run = format!("pactfs job run {}", rig.spec("job", "/in", stages));
+    rig.refused(&run);
+    rig.sh("pactfs put /dev/null /mended; pactfs job resume job");
+    check_says(&rig.refused(&run), &["cannot tell", "snapshot release", "--again"]);
+    rig.refused(&format!("pactfs rm /mended; {run} --again"));
+    rig.sh("pactfs put /dev/null /mended; pactfs snapshot delete release; pactfs snapshot create release");
+    check_says(&rig.refused("pactfs job resume job"), &["snapshot release has changed"]);
 }
 
 #[test]
-fn a_job_is_not_outdated_by_its_own_mode_behind_a_link_or_a_rename() {
+fn a_change_that_is_set_back_while_a_job_runs_outdates_it() {
     let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; pactfs mkdir /ada; pactfs chown ada /ada; pactfs mkdir -p /out; pactfs chown ada /out");
-    rig.sh("export PACTFS_CLUSTER=$PWD/ada.toml
-        for name in a b c d/f e/f g/f; do echo r | pactfs put - /ada/$name; pactfs chmod 755 /ada/$name; done
-        pactfs ln -s ../ada/a /ada/to-a; pactfs ln -s /pactfs/ada/b /ada/to-b; pactfs ln -s e /ada/to-e");
-    rig.sh("pactfs snapshot create v1; pactfs mv /ada/g /ada/h");
-    for (name, read, change) in [
-        ("relative", "to-a", "chmod 200 /ada/a"),
-        ("absolute", "to-b", "chmod 644 /ada/b"),
-        ("renamed", "c", "chmod 644 /ada/c; pactfs mv /ada/c /ada/done"),
-        ("folder", "d/f", "chmod 0 /ada/d"),
-        ("linked-folder", "to-e/f", "chmod 0 /ada/e"),
-        ("moved-before", "g/f", "chmod 644 /ada/h/f"),
-    ] {
-        let stages = format!("map.command = 'set -e; pactfs cat --at v1 /ada/{read}; pactfs {change}'");
-        let run = format!("pactfs --cluster ada.toml job run {}", rig.spec(name, "/in", &stages));
-        rig.sh(&run);
-        check_says(&rig.sh(&run), &["up to date"]);
-    }
-}
-
-#[test]
-fn a_jobs_own_mode_hides_no_change_that_others_make_to_its_rights_in_a_snapshot() {
-    let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /closed; pactfs chmod 700 /closed; pactfs mkdir -p /out; pactfs chown ada /out");
-    // Each has what happens to `$F` before the snapshot, before the job, and during the job.
-    for (name, changes) in [
-        ("link", ["pactfs mv $F /a; pactfs ln -s ../a $F", "pactfs chmod 600 /a", "pactfs chmod 644 /a"]),
-        ("moved", ["", "pactfs mv $F /b; pactfs chmod 600 /b", "pactfs chmod 644 /b"]),
-        ("returned", ["", "pactfs mv $F /closed/c", "pactfs mv /closed/c $F"]),
-        ("taken", ["", "", "pactfs mv $F /closed/d"]),
-    ] {
-        let [first, second, third] = changes.map(|change| format!("F=/{name}/f; {change}"));
-        rig.sh(&format!("echo r | pactfs put - /{name}/f; pactfs chown ada /{name}\n{first}\npactfs snapshot create {name}\n{second}"));
+    rig.put("/in", "x\n");
+    let attribute = |verb: &str| format!(r#"pactfs run --mount -- python3 -c "import os; os.{verb}""#);
+    let set = attribute("setxattr(os.environ['PACTFS_MOUNT'] + '$D', 'user.qc', b'x')");
+    let unset = attribute("removexattr(os.environ['PACTFS_MOUNT'] + '$D', 'user.qc')");
+    let mut changes = vec![
+        ("link", "pactfs ln $D/ref /other", "pactfs rm /other"),
+        ("mode", "pactfs chmod 700 $D", "pactfs chmod 755 $D"),
+        ("copies", "pactfs set-copies 2 $D/ref", "pactfs set-copies 3 $D/ref"),
+    ];
+    changes.extend(can_mount().then_some(("attribute", &set[..], &unset[..])));
+    for (name, change, undoing) in changes {
+        rig.put(&format!("/{name}/ref"), "r\n");
         let stages = format!(
-            "duplicates = false\nmap.command = '{FAILPOINT}; pactfs chmod 750 /{name}; pactfs cat --at {name} /{name}/f; failpoint {name}'"
+            "duplicates = false\nsetup.command = '{FAILPOINT}; failpoint begun'\n\
+             map.command = 'pactfs stat /{name}/ref'\nreduce.command = '{FAILPOINT}; failpoint mapped; cat'"
         );
         let spec = rig.spec(name, "/in", &stages);
-        rig.arm(name);
-        rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
-        rig.reach(name);
-        rig.sh(&third);
-        rig.release(name);
-        rig.sh(&format!("pactfs --cluster ada.toml job wait {name}"));
-        check_says(
-            &rig.refused(&format!("pactfs --cluster ada.toml job run {spec}")),
-            &[&format!("in the snapshot {name}")],
-        );
-    }
-}
-
-#[test]
-fn a_jobs_own_mode_hides_no_refusal_that_others_caused_for_a_moment_in_a_snapshot() {
-    let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; pactfs mkdir -p /out; pactfs chown ada /out");
-    for (name, read, own) in
-        [("plain", "d/f", "750 /plain/d"), ("linked", "link", "750 /linked/d"), ("closed", "d/f", "0 /closed/d")]
-    {
-        rig.sh(&format!(
-            "top=/{name}; echo r | pactfs put - $top/d/f; pactfs chmod 755 $top/d/f; pactfs ln -s d/f $top/link
-             pactfs chown ada $top/d; pactfs chown ada $top/d/f; pactfs snapshot create {name}"
-        ));
-        let (begun, read_it) = (format!("{name}-begun"), format!("{name}-read"));
-        let stages = format!(
-            "duplicates = false\nmap.command = '''{FAILPOINT}; failpoint {begun}
-                 pactfs cat --at {name} /{name}/{read} || echo refused; failpoint {read_it}; pactfs chmod {own}'''"
-        );
-        let spec = rig.spec(name, "/in", &stages);
-        rig.arm(&begun);
-        rig.arm(&read_it);
-        rig.sh(&format!("pactfs --cluster ada.toml job submit {spec}"));
-        for (failpoint, mode) in [(&begun, 0), (&read_it, 755)] {
+        ["begun", "mapped"].into_iter().for_each(|failpoint| rig.arm(failpoint));
+        rig.sh(&format!("pactfs job submit {spec}"));
+        for (failpoint, script) in [("begun", change), ("mapped", undoing)] {
             rig.reach(failpoint);
-            rig.sh(&format!("pactfs chmod {mode} /{name}/d/f"));
+            rig.sh(&format!("D=/{name}; {script}"));
             rig.release(failpoint);
         }
-        rig.sh(&format!("pactfs --cluster ada.toml job wait {name}"));
-        assert_eq!(rig.output(name), "refused\n");
-        check_says(
-            &rig.refused(&format!("pactfs --cluster ada.toml job run {spec}")),
-            &[&format!("in the snapshot {name}")],
-        );
-    }
-}
-
-#[test]
-fn a_job_is_stale_once_its_tasks_would_be_let_into_what_a_link_in_a_snapshot_leads_to() {
-    let rig = Rig::new(1, 1);
-    rig.add_user("ada", "lab");
-    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /refs/a; pactfs ln -s refs/a /current; pactfs snapshot create v1");
-    let spec = rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs cat --at v1 /current || echo none'");
-    let run = format!("pactfs --cluster ada.toml job run {spec}");
-    for change in ["600 /refs/a", "644 /refs/a", "700 /refs", "755 /refs"] {
-        check_says(&rig.sh(&format!("{run} --again; {run}")), &["up to date"]);
-        check_says(&rig.refused(&format!("pactfs chmod {change}; {run}")), &["/current in the snapshot v1"]);
-    }
-}
-
-#[test]
-fn a_job_is_stale_if_others_changed_the_mode_of_what_it_then_removed_or_replaced() {
-    let rig = Rig::new(1, 1);
-    rig.sh("echo x | pactfs put - /in; echo x | pactfs put - /tool; echo x | pactfs put - /out/replaced/old");
-    for (name, path, last) in [("removed", "/tool", "pactfs rm /tool"), ("replaced", "/out/replaced/old", "true")] {
-        let stages = format!(
-            "duplicates = false\nreplace = true\nsetup.command = 'pactfs ls -l {path}'\n\
-             map.command = '{FAILPOINT}; failpoint {name}; pactfs ls -l {path}; {last}'"
-        );
-        let spec = rig.spec(name, "/in", &stages);
-        rig.arm(name);
-        rig.sh(&format!("pactfs job submit {spec}"));
-        rig.reach(name);
-        rig.sh(&format!("pactfs chmod 700 {path}"));
-        rig.release(name);
         let said = rig.refused(&format!("pactfs job wait {name}; pactfs job run {spec}"));
-        check_says(&said, &[&format!("{path} has changed its mode")]);
+        check_says(&said, &[&format!("/{name}"), "has changed"]);
+    }
+}
+
+#[test]
+fn a_later_job_of_a_chain_outdates_an_earlier_one_as_anybody_would() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.put("/project/ref", "r\n");
+    let first = rig.spec("align", "/in", "map.command = 'pactfs cat /project/ref'");
+    let last = rig.spec("call", "/out/align", "after = ['align']\nmap.command = 'pactfs chmod 775 /project; cat'");
+    let run = format!("pactfs job run {last}");
+    rig.sh(&format!("pactfs job submit {first}; {run}"));
+    check_says(&rig.refused(&run), &["align", "/project has changed"]);
+}
+
+#[test]
+fn copying_or_reading_a_file_gives_it_no_new_version_but_linking_does() {
+    let rig = Rig::new(1, 1);
+    rig.sh("echo x | pactfs put - /in; echo r | pactfs put - /refs/a");
+    let spec =
+        rig.spec("job", "/in", "replace = true\nmap.command = 'pactfs cat /refs/a; echo ok | pactfs put - /refs/log'");
+    let harmless = "pactfs cp /refs/a /copy; pactfs cat /refs/a; pactfs snapshot create s; pactfs snapshot delete s; pactfs rm /refs/log";
+    for change in ["ln /refs/a /other", "rm /other", "set-copies 2 /refs/a"] {
+        check_says(
+            &rig.sh(&format!("pactfs job run --again {spec}; {harmless}; pactfs job run {spec}")),
+            &["nothing ran"],
+        );
+        check_says(&rig.refused(&format!("pactfs {change}; pactfs job run {spec}")), &["/refs/a has changed"]);
     }
 }
