@@ -12,7 +12,7 @@
 use std::cmp;
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -28,6 +28,7 @@ use pactfs_types::InodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::{ReadWriteFlags, pwritev2};
 
 use crate::nodes::{Node, usual_number};
 use crate::processes::{Descriptor, KernelFile, mount_point, with_heirs};
@@ -214,7 +215,11 @@ fn run(file: &File, errand: Errand) -> io::Result<()> {
     match errand {
         Errand::Collect => file.sync_data(),
         Errand::Move { end, rest, size, last, .. } => {
-            file.write_all_at(&rest, end)?;
+            // The kernel copies a write into its pages before it asks us. If a program's append has come first, this must land
+            // beyond the end, where we refuse it and no reader looks, and not on that program's bytes.
+            if !rest.is_empty() && pwritev2(file, &[IoSlice::new(&rest)], end, ReadWriteFlags::APPEND)? < rest.len() {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
             match size.cmp(&(end + rest.len() as u64)) {
                 cmp::Ordering::Less => file.set_len(size),
                 cmp::Ordering::Equal => Ok(()),

@@ -168,3 +168,29 @@ fn a_ledger_that_is_appended_to_after_anothers_overwrite_misses_no_entry_in_sile
     let Some(said) = super::said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "ESTALE X12\n");
 }
+
+/// The door once wrote another mount's line over one that a program had just appended.
+#[test]
+fn a_log_that_two_mounts_append_to_shows_only_whole_lines() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    let program = r#"
+        import multiprocessing
+        line = lambda n: b"%d:" % n + b"-" * (n * 131 % 600) + b"\n"
+        def append(mount, first):
+            for n in range(first, first + 300):
+                with open(f"{mount}/log", "ab", 0) as file: file.write(line(n))
+        def read():
+            while not done.is_set():
+                with open("here/log", "rb", 0) as file: text = attempt(file.read)
+                for found in text.split(b"\n")[:-1] if text != "ESTALE" else []:
+                    assert found + b"\n" == line(int(found.split(b":")[0])), found
+        open("here/log", "w").close()
+        forks = multiprocessing.get_context("fork")
+        done, readers = forks.Event(), [forks.Process(target=read) for _ in range(3)]
+        writers = [forks.Process(target=append, args=it) for it in [("here", 0), ("here", 1000), ("there", 2000)]]
+        [it.start() for it in readers + writers], [it.join() for it in writers]
+        done.set(), [it.join() for it in readers]
+        print([it.exitcode for it in readers + writers], len(open("there/log").readlines()))"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "[0, 0, 0, 0, 0, 0] 900\n");
+}
