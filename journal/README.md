@@ -120,6 +120,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [locks-and-readers](locks-and-readers.md) | What happens when a lock needs a newer version than a reader beside it has? |
 | [mount-speed](mount-speed.md) | How near can the everyday mount come to twice GlusterFS's speed, and still show every commit at once? |
 | [folder-leases](folder-leases.md) | How does a mount answer from memory, and still show every commit at once and whole? |
+| [file-pins](file-pins.md) | How does an open file keep its version and hear of appends, with no transaction and no polling? |
 | [all-users](all-users.md) | How does one mount serve every account, when the kernel shares its caches between them? |
 | [posix](posix.md) | What did pjdfstest and fsx ask for, why is one write still refused, and how are FIFOs, extended attributes, holes and a ctime stored? |
 | [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |

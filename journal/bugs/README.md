@@ -548,6 +548,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [mixed-workers-show-commands](mixed-workers-show-commands.md) | A worker that may not mount showed its tasks the commands of one that may |
 | [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
 | [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
+| [mounted-copy-gets-the-wrong-group](mounted-copy-gets-the-wrong-group.md) | `cp -p` on a mount opened a file to the wrong group |
 | [move-to-working-folder-loses-file](move-to-working-folder-loses-file.md) | A failed job lost a file that `mv` had taken from the mount into its `outputs` |
 | [moved-folder-brings-files-under-replaced-output](moved-folder-brings-files-under-replaced-output.md) | A job with `replace = true` destroyed what its task had moved into place with a folder further up |
 | [moved-folder-hides-anothers-replacement](moved-folder-hides-anothers-replacement.md) | A job that had read a file and its replacement was called up to date, if its tasks moved the folder before and after |
@@ -689,6 +690,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [reader-of-a-grown-file-fails-when-another-leaves-a-group](reader-of-a-grown-file-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader of a file that has grown fails when another user leaves a group (open) |
+| [reader-of-a-shared-log-sees-a-torn-line](reader-of-a-shared-log-sees-a-torn-line.md) | A reader of a log that two mounts append to saw a line that nobody wrote |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [readers-copy-codes-a-file-that-has-no-policy](readers-copy-codes-a-file-that-has-no-policy.md) | A reader's copy got a file coded after its owner had dropped the policy |
 | [readers-cp-on-mount-decodes-archive](readers-cp-on-mount-decodes-archive.md) | A reader's `cp` on a mount decoded somebody else's coded file |

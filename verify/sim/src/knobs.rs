@@ -46,6 +46,7 @@ pub struct Knobs {
     pub has_leases: bool,
     /// Each machine's clock runs at one of these, in thousandths of the true rate.
     pub clock_rates: [u32; 5],
+    pub has_open_files: bool,
 }
 
 pub fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
@@ -91,6 +92,7 @@ impl Knobs {
             has_batch_scripts: false,
             has_leases: false,
             clock_rates: [1000, 1000, 1000, 800, 1250],
+            has_open_files: false,
         }
     }
 

@@ -16,6 +16,7 @@
 //! scripts/simulate 0 --seeds 10000 --batch
 //! scripts/simulate 0 --seeds 10000 --members
 //! scripts/simulate 0 --seeds 10000 --leases
+//! scripts/simulate 0 --seeds 10000 --open-files
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -99,6 +100,18 @@ pub fn run_cramped(seed: u64) -> RunReport {
 /// As [`run`], while namenodes are added and retired.
 pub fn run_members(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| knobs.add_spare_namenodes(&Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], while clients keep files open under file pins.
+pub fn run_open_files(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        knobs.has_open_files = true;
+        if seed.is_multiple_of(3) {
+            knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST;
+        }
+    });
     tracing::debug!("{:?}", world.knobs);
     world.run(story::tell(world.clone()))
 }

@@ -69,6 +69,11 @@ struct Arguments {
     /// Have clients answer from leased folders, while a writer changes those.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members"])]
     leases: bool,
+    // Covers file pins and their watches; that gain has no figure. Off, so that the other seeds draw what they always drew.
+    // Turn it on after a change to pins, pruning or renewals. See journal/file-pins.md.
+    /// Keep files open meanwhile, which must read the same whatever becomes of them.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members", "leases"])]
+    open_files: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -100,6 +105,7 @@ fn main() -> ExitCode {
         Arguments { fragments: true, .. } => pactfs_sim::run_fragments,
         Arguments { batch: true, .. } => pactfs_sim::run_batch,
         Arguments { leases: true, .. } => pactfs_sim::run_leases,
+        Arguments { open_files: true, .. } => pactfs_sim::run_open_files,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

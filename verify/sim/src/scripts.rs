@@ -9,6 +9,7 @@ pub(crate) mod jobs;
 pub(crate) mod latecomers;
 mod leases;
 mod memory;
+mod open_files;
 mod preemption;
 pub(crate) mod repair;
 mod rollbacks;

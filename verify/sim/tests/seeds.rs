@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use pactfs_sim::{
     EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_leases, run_members,
-    run_reads, run_scattered, run_streams,
+    run_open_files, run_reads, run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -17,6 +17,7 @@ const CRAMPED_SEEDS: u64 = 60;
 const CODING_SEEDS: u64 = 80;
 const FRAGMENT_SEEDS: u64 = 120;
 const LEASE_SEEDS: u64 = 100;
+const OPEN_FILE_SEEDS: u64 = 80;
 const STREAM_SEEDS: u64 = 150;
 
 #[test]
@@ -81,7 +82,7 @@ fn a_stream_survives_a_fault_at_any_point_of_a_block() {
     }
 }
 
-fn check_coding(run: fn(u64) -> pactfs_sim::RunReport, seeds: u64, must_happen: &[&str]) {
+fn check_seeds(run: fn(u64) -> pactfs_sim::RunReport, seeds: u64, must_happen: &[&str]) {
     let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     run_all(run, 0..seeds, threads, |run| {
@@ -95,7 +96,7 @@ fn check_coding(run: fn(u64) -> pactfs_sim::RunReport, seeds: u64, must_happen: 
 
 #[test]
 fn every_promise_holds_while_files_are_coded_and_decoded() {
-    check_coding(run_coding, CODING_SEEDS, &["moments of trouble with coded blocks"]);
+    check_seeds(run_coding, CODING_SEEDS, &["moments of trouble with coded blocks"]);
 }
 
 #[test]
@@ -111,7 +112,13 @@ fn a_coded_block_survives_four_losses_and_any_fault_while_its_fragments_are_made
         "failovers during decoding with few datanodes",
         "restores from before set-coding 8+4",
     ];
-    check_coding(run_fragments, FRAGMENT_SEEDS, &must_happen);
+    check_seeds(run_fragments, FRAGMENT_SEEDS, &must_happen);
+}
+
+#[test]
+fn an_open_file_keeps_its_version_and_is_told_of_changes_under_every_kind_of_fault() {
+    let must_happen = ["reads of old versions after a failover", "open files lost with their sessions"];
+    check_seeds(run_open_files, OPEN_FILE_SEEDS, &must_happen);
 }
 
 #[test]

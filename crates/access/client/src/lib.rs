@@ -71,6 +71,7 @@ pub use api::backend::Answered;
 pub use api::change::{Change, Staged, Stager};
 pub use api::client::Client;
 pub use api::diff::{Difference, Method, SnapshotDiff};
+pub use api::file_pins::{FilePin, PinnedVersion};
 pub use api::files::Files;
 pub use api::lister::{ListedPage, Lister};
 pub use api::looks::{Aspect, Look};
@@ -97,5 +98,6 @@ pub use join::{
 };
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
+pub use txn::file_pins::ChangedFiles;
 pub use txn::named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

@@ -1,23 +1,24 @@
 //! The translation between the cluster's stats and POSIX attributes.
 //!
 //! The cluster names owners and groups, and the kernel numbers them. A name that this machine knows gets its number,
-//! and [`ShownOwners`] says what any other gets. That is for show only: the coordinator decides who may do what.
+//! and [`ShownOwners`] says what any other owner gets, as [`groups`](crate::groups) does for groups.
+//! That is for show only: the coordinator decides who may do what.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use nix::unistd::{Gid, Group, Uid, User};
+use nix::unistd::{Gid, Uid, User};
 use pactfs_types::op::{AttributeChange, Kind, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use crate::groups::{GroupIds, NUMBER_TIME, has_few_groups};
 
 /// The most that the kernel sends in one write, and so what programs are told to use.
 pub const TRANSFER_BYTES: u32 = 1 << 20;
 
 /// Linux's number for an account or group that has none.
 const NOBODY: u32 = 65534;
-/// A mount lasts long enough for accounts to come and go.
-const NUMBER_TIME: Duration = Duration::from_secs(60);
 
 type Numbers = Mutex<FxHashMap<String, (Option<u32>, Instant)>>;
 
@@ -36,16 +37,27 @@ pub struct OwnerIds {
     /// The user and group id that count as ours, in place of this process's.
     account: Option<u32>,
     users: Numbers,
-    groups: Numbers,
+    groups: GroupIds,
 }
 
 impl OwnerIds {
-    pub fn new(shown: ShownOwners) -> Self {
-        Self { shown, account: None, users: Mutex::default(), groups: Mutex::default() }
+    /// `usual_group` is the one that the user's new files get.
+    pub fn new(shown: ShownOwners, usual_group: Option<String>) -> Self {
+        let groups = GroupIds::new(usual_group, Gid::current().into(), shown == ShownOwners::AllOurs, has_few_groups());
+        Self { shown, account: None, users: Mutex::default(), groups }
     }
 
-    pub fn all_of(account: Option<u32>) -> Self {
-        Self { account, ..Self::new(ShownOwners::AllOurs) }
+    /// For a mount that a worker's supervisor has made. Unless the worker is root's, that took a user namespace.
+    pub fn all_of(account: Option<u32>, usual_group: Option<String>) -> Self {
+        let has_one_number = !Uid::effective().is_root() || has_few_groups();
+        let groups = GroupIds::new(usual_group, account.unwrap_or_else(|| Gid::current().into()), true, has_one_number);
+        Self { shown: ShownOwners::AllOurs, account, users: Mutex::default(), groups }
+    }
+
+    /// For a caller that sets owner, group and mode itself.
+    pub fn blank() -> Self {
+        let groups = GroupIds::new(None, NOBODY, true, true);
+        Self { shown: ShownOwners::AllOurs, account: Some(NOBODY), users: Mutex::default(), groups }
     }
 
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
@@ -59,10 +71,10 @@ impl OwnerIds {
             ctime: to_time(stat.ctime_ns),
             crtime: mtime,
             kind: file_type(stat.kind),
-            perm: stat.mode,
+            perm: self.groups.shown_mode(stat),
             nlink: stat.links,
             uid: self.uid(&stat.owner),
-            gid: self.gid(&stat.group),
+            gid: self.groups.number(&stat.group),
             rdev: 0,
             blksize: TRANSFER_BYTES,
             flags: 0,
@@ -72,13 +84,12 @@ impl OwnerIds {
     /// All that is asked but the size. Giving a file to whoever it seems to belong to already changes nothing.
     pub fn change(&self, asked: &SetAttr, stat: &Stat) -> Option<AttributeChange> {
         let user_name = |uid| User::from_uid(Uid::from_raw(uid)).ok().flatten().map_or(uid.to_string(), |it| it.name);
-        let group_name = |gid| Group::from_gid(Gid::from_raw(gid)).ok().flatten().map_or(gid.to_string(), |it| it.name);
         let now_ns = now_ns();
         let ns = |time| if let TimeOrNow::SpecificTime(time) = time { to_ns(time) } else { now_ns };
         let change = AttributeChange {
             mode: asked.mode.map(|mode| mode.bits()),
             owner: asked.uid.filter(|&uid| uid != self.uid(&stat.owner)).map(user_name),
-            group: asked.gid.filter(|&gid| gid != self.gid(&stat.group)).map(group_name),
+            group: asked.gid.filter(|&gid| gid != self.groups.number(&stat.group)).map(|gid| self.groups.name(gid)),
             mtime_ns: asked.mtime.map(ns),
             atime_ns: asked.atime.map(ns),
             ..AttributeChange::default()
@@ -88,21 +99,15 @@ impl OwnerIds {
     }
 
     fn uid(&self, name: &str) -> u32 {
-        let look_up = || User::from_name(name).ok().flatten().map(|user| user.uid.into());
-        self.number(&self.users, name, look_up).or(self.account).unwrap_or_else(|| Uid::current().into())
+        self.known_uid(name).or(self.account).unwrap_or_else(|| Uid::current().into())
     }
 
-    fn gid(&self, name: &str) -> u32 {
-        let look_up = || Group::from_name(name).ok().flatten().map(|group| group.gid.into());
-        self.number(&self.groups, name, look_up).or(self.account).unwrap_or_else(|| Gid::current().into())
-    }
-
-    fn number(&self, known: &Numbers, name: &str, look_up: impl FnOnce() -> Option<u32>) -> Option<u32> {
-        let mut known = (self.shown != ShownOwners::AllOurs).then(|| known.lock())?;
+    fn known_uid(&self, name: &str) -> Option<u32> {
+        let mut known = (self.shown != ShownOwners::AllOurs).then(|| self.users.lock())?;
         let number = match known.get(name) {
             Some(&(number, asked_at)) if asked_at.elapsed() < NUMBER_TIME => number,
             _ => {
-                let number = name.parse().ok().or_else(look_up);
+                let number = name.parse().ok().or_else(|| Some(User::from_name(name).ok()??.uid.into()));
                 known.insert(name.to_owned(), (number, Instant::now()));
                 number
             }

@@ -14,7 +14,6 @@ use pactfs_types::open_files::OpenAccess;
 use crate::attributes::now_ns;
 use crate::door::DOOR_TIME_MAX;
 use crate::fault::{FuseError, Result};
-use crate::following::POLL_GAP;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
@@ -32,6 +31,8 @@ pub fn takes_owner(asked: &SetAttr) -> bool {
     let is_chosen = |time| matches!(time, Some(TimeOrNow::SpecificTime(_)));
     asked.mode.is_some() || is_chosen(asked.atime) || is_chosen(asked.mtime)
 }
+/// The same for a file that no other client can write, whose other attributes may still change.
+const SECURED_STAT_AGE_MAX: Duration = Duration::from_millis(20);
 
 impl Tree {
     /// What the kernel is to be told of a node.
@@ -66,7 +67,7 @@ impl Tree {
     ) -> Result<()> {
         let opener = {
             let state = node.state.lock();
-            let is_ours = state.is_secured && state.refreshed.elapsed() < POLL_GAP;
+            let is_ours = state.is_secured && state.refreshed.elapsed() < SECURED_STAT_AGE_MAX;
             if state.looked_up.elapsed() < STAT_AGE_MAX || state.stat.links == 0 || is_ours {
                 return Ok(());
             }
@@ -227,7 +228,7 @@ impl Tree {
             _ if !matches!(node.kind, Kind::File | Kind::Dir) || (is_removed && !is_open) => return Ok(Xattrs::new()),
             Some(base) if is_removed && !self.is_transaction => {
                 removed::check_rights(tenant, node, Rights { read: true, ..Rights::default() }).await?;
-                base.files.run(read(&base.path)).await.map_err(FuseError::of_known_file)?
+                base.run(read(&base.path)).await.map_err(FuseError::of_known_file)?
             }
             _ => self.ask(tenant, node, read).await?,
         };

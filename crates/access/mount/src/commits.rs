@@ -69,6 +69,7 @@ impl Tree {
         if node.state.lock().has_misled_readers() {
             self.purge(node).await;
         }
+        self.look_again_if_due(node);
         Ok(())
     }
 
@@ -311,7 +312,7 @@ impl Tree {
             };
             if self.is_transaction && !state.is_diverged {
                 let stat = Stat { size: layer.size, edits: state.version.edits, ..state.stat.clone() };
-                state.base = Some(Arc::new(self.base_from(reader.tenant.files.clone(), &reader, stat)));
+                state.base = Some(Arc::new(self.unpinned_base(&reader, stat)));
                 state.sealed.pop_front();
                 return Ok(());
             }

@@ -7,12 +7,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::{Conversion, OpenFile};
 use crate::read_ahead::ReadSource;
-use crate::state::Base;
 
 const COMPARED_BYTES: u64 = 4 << 20;
 

@@ -1,44 +1,67 @@
 //! A node that is only read, or appended to, follows others' appends, which change no byte that it has. It grows through the
-//! door, so the kernel is never surprised.
+//! door, so the kernel is never surprised. Nothing is polled: the pin of its base is also a watch, which the coordinator
+//! fires at the file's next change.
 //!
 //! The kernel puts an append of this mount's at the end that it knows. If another's commits first, the node has bytes where the
 //! file has not, and its readers may have seen them. They cannot go on from there, so once it commits they get `ESTALE`.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{FileHandle, INodeNo};
+use fuser::FileHandle;
 use futures::future::join_all;
+use pactfs_client::PinnedVersion;
 use pactfs_types::ErrorKind;
-use pactfs_types::op::{Stat, StepResult};
+use pactfs_types::file_pins::OPENS_MAX;
+use pactfs_types::op::Stat;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
+use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::LAYER_BYTES_MAX;
 use crate::nodes::Node;
 use crate::processes::process_of;
 use crate::read_ahead::ReadSource;
-use crate::state::{Base, State};
-use crate::stats::{last_stat, stat_op};
+use crate::state::State;
 use crate::tenants::Grip;
 use crate::tree::Tree;
 
-pub const POLL_GAP: Duration = Duration::from_millis(20);
-/// With more files than this to poll, each is polled less often.
-const POLLS_AT_ONCE_MAX: usize = 64;
+/// The least time between two looks at a file that keeps changing.
+const LOOK_GAP: Duration = Duration::from_millis(20);
+/// How soon the task that follows ends after its mount.
+const IDLE_LOOK_GAP: Duration = Duration::from_secs(5);
 const ONE_STEP_BYTES_MAX: u64 = LAYER_BYTES_MAX as u64;
 /// How long an append that must land elsewhere waits for its node's readers to finish.
 const READING_TIME_MAX: Duration = Duration::from_secs(3);
 const GROWTH_LOOK_GAP: Duration = Duration::from_millis(1);
 
+/// A question about the newest version of a node's file, by the rights of one of its readers.
+struct Look {
+    node: Arc<Node>,
+    base: Arc<Base>,
+    grip: Grip,
+}
+
 impl State {
-    fn may_follow(&self, newest: &Stat) -> bool {
+    fn is_free_to_follow(&self) -> bool {
         let only_appends = self.files.iter().all(|it| !it.access.write || (it.appends && !it.access.read));
-        let is_plain = only_appends && !self.has_layers() && self.shifting_to.is_none();
-        is_plain && newest.file_version() != self.version && self.is_continued_by(newest)
+        only_appends && !self.has_layers() && self.shifting_to.is_none()
+    }
+
+    fn may_follow(&self, newest: &Stat) -> bool {
+        self.is_free_to_follow() && newest.file_version() != self.version && self.is_continued_by(newest)
+    }
+
+    /// A look is due if the node could follow an append, and no watch would tell us of one.
+    fn look_due(&self, node: &Arc<Node>) -> Option<Look> {
+        let base = self.base.as_ref().filter(|it| !it.is_watched() && !it.is_rewritten.load(Ordering::Relaxed))?;
+        let is_live = self.stat.links > 0 && !self.is_private && !self.is_diverged;
+        let grip = self.reader().filter(|_| is_live && self.is_free_to_follow())?;
+        Some(Look { node: node.clone(), base: base.clone(), grip })
     }
 
     pub fn is_continued_by(&self, newest: &Stat) -> bool {
@@ -86,43 +109,66 @@ impl Node {
 }
 
 impl Tree {
-    /// Asks about the files that are open for reading, for as long as an everyday mount runs. The kernel sends no request for
-    /// a `sendfile` or a page fault past the size that it knows.
-    pub async fn poll(this: Weak<Self>) -> Option<()> {
-        let mut due = Vec::<INodeNo>::new();
+    /// Looks at the open files that have changed, for as long as an everyday mount runs. The kernel sends no request for a
+    /// `sendfile` or a page fault past the size that it knows.
+    pub async fn follow_changes(this: Weak<Self>) -> Option<()> {
+        let changed = this.upgrade()?.changed_files.clone();
         loop {
-            tokio::time::sleep(POLL_GAP).await;
-            let this = this.upgrade()?;
-            if due.is_empty() {
-                due.extend(this.active.lock().keys());
+            let Ok(files) = tokio::time::timeout(IDLE_LOOK_GAP, changed.take()).await else {
+                this.upgrade()?;
+                continue;
+            };
+            let (this, next_round) = (this.upgrade()?, tokio::time::sleep(LOOK_GAP));
+            let mut by_tenant = FxHashMap::<usize, Vec<Look>>::default();
+            for node in files.into_iter().flat_map(|file| this.nodes.lock().of_inode(file)) {
+                let look = node.state.lock().look_due(&node).filter(|_| node.shifting.try_lock().is_ok());
+                look.into_iter().for_each(|look| by_tenant.entry(look.grip.tenant.number).or_default().push(look));
             }
-            let mut asked = FxHashMap::<usize, Vec<(Arc<Node>, Grip)>>::default();
-            let watched = std::iter::from_fn(|| due.pop()).filter_map(|number| {
-                let node = this.node(number).ok()?;
-                let state = node.state.lock();
-                let grip =
-                    state.reader().filter(|_| state.stat.links > 0 && state.refreshed.elapsed() >= POLL_GAP / 2)?;
-                Some((node.clone(), grip))
-            });
-            watched.take(POLLS_AT_ONCE_MAX).for_each(|it| asked.entry(it.1.tenant.number).or_default().push(it));
-            join_all(asked.into_values().map(|nodes| this.poll_for_tenant(nodes))).await;
+            join_all(by_tenant.values().map(|looks| this.look_for_tenant(looks))).await;
+            drop((this, by_tenant));
+            next_round.await;
         }
     }
 
-    async fn poll_for_tenant(self: &Arc<Self>, nodes: Vec<(Arc<Node>, Grip)>) {
-        let (asked_at, steps) = (self.tick(), nodes.iter().map(|(_, grip)| vec![stat_op(&grip.path)]).collect());
-        let results = nodes[0].1.tenant.files.run_steps(steps).await;
-        let results: Vec<StepResult> = results.unwrap_or_else(|error| vec![Err(error); nodes.len()]);
-        for ((node, grip), result) in nodes.into_iter().zip(results) {
-            match result.map(last_stat) {
-                Ok(Ok(stat)) if node.shifting.try_lock().is_ok() => _ = self.learn_and_follow(&node, &stat, asked_at),
-                Err(error) if error.kind == ErrorKind::NotFound => node.state.lock().note_gone(),
-                // A user who has been revoked must not ask for the others.
-                Err(error) if error.kind == ErrorKind::Denied => {
-                    node.state.lock().files.sort_by_key(|file| file.grip.tenant.number == grip.tenant.number);
-                }
-                _ => {}
+    /// The upkeep calls this for every open node, so a look that has failed or come too early is only put off.
+    pub fn look_again_if_due(&self, node: &Arc<Node>) {
+        if !self.is_transaction && node.state.lock().look_due(node).is_some() {
+            self.changed_files.add(node.inode);
+        }
+    }
+
+    async fn look_for_tenant(self: &Arc<Self>, looks: &[Look]) {
+        for looks in looks.chunks(OPENS_MAX) {
+            let (asked_at, handles) = (self.tick(), looks.iter().map(|look| look.grip.path.clone()).collect());
+            match looks[0].grip.tenant.files.pin_newest(handles, &self.changed_files).await {
+                Ok(pinned) => looks.iter().zip(pinned).for_each(|(look, it)| self.take_look(look, it, asked_at)),
+                Err(error) => return looks.iter().for_each(|look| self.take_look(look, Err(error.clone()), asked_at)),
             }
+        }
+    }
+
+    /// The node follows the newest version, or takes its watch if the bytes are the same.
+    fn take_look(self: &Arc<Self>, look: &Look, newest: pactfs_types::Result<PinnedVersion>, asked_at: u64) {
+        let (Look { node, base, grip }, state) = (look, &mut *look.node.state.lock());
+        match newest.map(|pinned| Base::pinned(&grip.tenant, pinned)) {
+            Ok(_) if !state.base.as_ref().is_some_and(|own| Arc::ptr_eq(own, base)) || !state.is_free_to_follow() => {}
+            Ok(newest) => {
+                state.learn(&newest.stat, asked_at);
+                if state.is_version_of(&newest.stat) {
+                    (state.base, state.spill) = (Some(Arc::new(newest)), None);
+                } else if state.may_follow(&newest.stat) {
+                    let (tree, node, grip) = (self.clone(), node.clone(), grip.clone());
+                    tokio::spawn(async move { tree.follow(&node, &grip, Some(newest)).await });
+                } else if !newest.stat.continues(&base.stat) {
+                    base.is_rewritten.store(true, Ordering::Relaxed);
+                }
+            }
+            Err(error) if error.kind == ErrorKind::NotFound => state.note_gone(),
+            // A user who has been revoked must not ask for the others.
+            Err(error) if error.kind == ErrorKind::Denied => {
+                state.files.sort_by_key(|file| file.grip.tenant.number == grip.tenant.number);
+            }
+            Err(_) => {}
         }
     }
 
@@ -137,12 +183,22 @@ impl Tree {
         state.learn(stat, asked_at);
         let is_due = !self.is_transaction && (state.may_follow(stat) || state.shifting_to.is_some());
         let (tree, node, grip) = (self.clone(), node.clone(), state.reader().filter(|_| is_due)?);
-        Some(tokio::spawn(async move { tree.follow(&node, &grip).await }))
+        Some(tokio::spawn(async move { tree.follow(&node, &grip, None).await }))
     }
 
-    async fn follow(&self, node: &Node, grip: &Grip) -> Option<()> {
-        let _shifting = node.shifting.lock().await;
-        let (newest, end) = (self.pin(grip).await.ok()?, node.state.lock().stat.size);
+    /// `pinned` is the newest version, if that has just been pinned.
+    async fn follow(&self, node: &Arc<Node>, grip: &Grip, pinned: Option<Base>) -> Option<()> {
+        let shifting = node.shifting.lock().await;
+        let newest = if let Some(pinned) = pinned { pinned } else { self.pin(grip).await.ok()? };
+        self.grow_to(node, newest).await?;
+        drop(shifting);
+        self.look_again_if_due(node);
+        None
+    }
+
+    /// Call this with the node's `shifting`. Gives `None` if it has not tried.
+    async fn grow_to(&self, node: &Node, newest: Base) -> Option<()> {
+        let end = node.state.lock().stat.size;
         node.state.lock().may_follow(&newest.stat).then_some(())?;
         let ((rest, last), size) = (new_bytes(&newest, end).await.ok()?, newest.size());
         {
@@ -155,6 +211,10 @@ impl Tree {
             state.move_to(newest);
         }
         let grown = self.door.visit(node, Errand::Move { end, rest, size, last, drops_pages: false }).await;
+        if grown.is_err() && node.state.lock().is_diverged {
+            // An append has come first, and the door's bytes lie in the last page, beyond the end.
+            _ = self.door.visit(node, Errand::Purge).await;
+        }
         let state = &mut *node.state.lock();
         match grown.map_err(|error| error.kind()) {
             _ if state.is_diverged || state.shifting_to == Some(state.stat.size) => {}
@@ -167,7 +227,7 @@ impl Tree {
             }
         }
         state.shifting_to = None;
-        None
+        Some(())
     }
 
     /// Call this before a commit. One who only reads the file through is given time to finish, as if it had come a moment earlier.

@@ -25,6 +25,7 @@ use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::recall_polls::RecallPolls;
 use crate::state::State;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
@@ -39,8 +40,8 @@ const OPENERS_TIME_MAX: Duration = Duration::from_secs(1);
 const OPENER_LOOK_GAP: Duration = Duration::from_secs(1);
 /// How long a lease is kept for the second try of an open that was stale.
 const RETRY_TIME: Duration = Duration::from_secs(1);
-/// Between questions whether another wants a lease.
-const TENDING_GAP: Duration = Duration::from_millis(20);
+/// Between questions about a lease that another wants. One that is given back sooner is never polled for.
+pub const TENDING_GAP: Duration = Duration::from_millis(20);
 /// Between requests, so that one returns many.
 const RETURNING_GAP: Duration = Duration::from_millis(4);
 
@@ -257,6 +258,7 @@ impl Tree {
             tenant,
             hold,
             taken,
+            is_in_question: false,
             kept_until: taken,
             retries_due: Default::default(),
             is_recalled: false,
@@ -302,9 +304,10 @@ impl Tree {
 
     /// Runs for as long as an everyday mount does.
     pub async fn tend_leases(this: Weak<Self>) -> Option<()> {
-        let news = this.upgrade()?.lease_news.clone();
+        let (news, mut polls) = (this.upgrade()?.lease_news.clone(), RecallPolls::default());
         loop {
             _ = timeout(TENDING_GAP, news.notified()).await;
+            polls.start_for_leases_of(&this.upgrade()?);
             if this.upgrade()?.tend_once(false).await {
                 sleep(RETURNING_GAP).await;
             }
@@ -317,11 +320,16 @@ impl Tree {
         let leased = Vec::from_iter(self.leased.lock().values().cloned());
         for node in leased {
             let leasing = node.shared.leasing.clone().try_lock_owned().ok();
-            let held = node.shared.tenure.lock().as_ref().map(|it| (it.tenant.clone(), it.hold, it.taken));
-            let Some((tenant, Hold::Lease(lease), taken)) = held else { continue };
+            let held = node
+                .shared
+                .tenure
+                .lock()
+                .as_ref()
+                .map(|it| (it.tenant.clone(), it.hold, it.is_recalled || it.is_in_question));
+            let Some((tenant, Hold::Lease(lease), is_wanted)) = held else { continue };
             let Some(client) = &tenant.client else { continue };
             let returning = leasing.filter(|_| is_last || (self.may_give_up(&node) && self.unsecure(&node)));
-            if returning.is_some() || taken.elapsed() >= TENDING_GAP {
+            if returning.is_some() || is_wanted {
                 let (_, round) = rounds.entry(tenant.number).or_insert_with(|| (client.clone(), Round::default()));
                 match returning {
                     Some(leasing) => round.returned.push((node, lease, leasing)),
@@ -388,13 +396,20 @@ impl Tree {
     /// If it fails the next one tries again. Failing that, the coordinator breaks a lease that somebody waits for.
     async fn run_round(&self, client: Client, Round { kept, returned }: Round) {
         let leases = (kept.iter().map(|(_, lease)| *lease).collect(), returned.iter().map(|it| it.1).collect());
-        let Ok(standings) = client.tend_leases(leases.0, leases.1).await else { return };
+        let question = |is_in_question| {
+            let tenures = kept.iter().map(|(node, _)| node.shared.tenure.lock());
+            tenures.for_each(|mut tenure| tenure.iter_mut().for_each(|it| it.is_in_question = is_in_question));
+        };
+        // Before the request, so that a recall which comes after its answer is not overlooked.
+        question(false);
+        let Ok(standings) = client.tend_leases(leases.0, leases.1).await else { return question(true) };
         returned.iter().for_each(|(node, ..)| self.end_tenure(node));
         for ((node, lease), standing) in kept.into_iter().zip(standings) {
             let leasing = node.shared.leasing.try_lock();
             let mut tenure = node.shared.tenure.lock();
             let Some(held) = tenure.as_mut().filter(|tenure| tenure.hold == Hold::Lease(lease)) else { continue };
             held.is_recalled = standing == Standing::Recalled;
+            held.is_in_question |= standing == Standing::Ended;
             drop(tenure);
             if standing == Standing::Ended && leasing.is_ok() {
                 self.end_tenure(&node);

@@ -11,17 +11,18 @@
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
-//! | `opening`, `open_file`, `opener`, `reading`, `read_ahead`, `spill` | open files, and what they read |
+//! | `opening`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `leases`, `tenure`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
+//! | `leases`, `tenure`, `recall_polls`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
-//! | `attributes`, `fault` | stats, owners and errors as POSIX has them |
+//! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
 //! | `trouble` | calls that have failed through no fault of their program's |
 
 mod appends;
 mod attributes;
+mod base;
 mod call;
 mod changes;
 mod commits;
@@ -33,6 +34,7 @@ mod door;
 mod fault;
 mod fences;
 mod following;
+mod groups;
 mod holding;
 mod hosted;
 mod isolation;
@@ -58,6 +60,7 @@ mod paths;
 mod processes;
 mod read_ahead;
 mod reading;
+mod recall_polls;
 mod reloading;
 mod removed;
 mod session;

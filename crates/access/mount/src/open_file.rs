@@ -9,12 +9,12 @@ use pactfs_client::LockHolder;
 use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
 
+use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::{Link, Node};
 use crate::opener::{Opener, Stance};
 use crate::read_ahead::ReadAhead;
-use crate::state::Base;
 
 pub struct OpenFile {
     pub opener: Opener,

@@ -1,7 +1,7 @@
 //! Opening and closing files.
 //!
 //! `open` checks rights once, and gets a [`Grip`] by which the file is reached from then on. A node's first reader also pins
-//! its version, in a transaction that never commits. So whoever changes or removes the file, its readers read on.
+//! its version, in the same request. So whoever changes or removes the file, its readers read on.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -9,21 +9,22 @@ use std::time::Instant;
 
 use fuser::{Errno, FileHandle};
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Stat, Step, held_path, held_version_path};
+use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Step, held_path};
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::{FsPath, InodeId};
 
+use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening, Stance};
+use crate::paths::lock_paths;
 use crate::processes::inspect;
-use crate::state::Base;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
 use crate::threads::Reservation;
-use crate::tree::{Tree, answers_of};
+use crate::tree::{Tree, answers_of, known_paths};
 
 const WRITTEN_BEHIND_BYTES_MAX: u64 = 256 << 10;
 
@@ -183,28 +184,18 @@ impl Tree {
         pins: bool,
         retry: Option<&Option<Reservation>>,
     ) -> Result<(Grip, Base)> {
-        let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
-        let step = |path: &FsPath| {
-            vec![Op::CheckRights { path: path.clone(), rights }, self.open_op(path, access, false), stat_op(path)]
-        };
-        let opened = |files: Files, answers: Vec<Answer>| {
-            let grip = self.grip_from(tenant, node.inode, &answers)?;
-            let base = self.base_from(files, &grip, last_stat(answers)?);
-            Ok((grip, base))
-        };
         let asked_at = self.tick();
-        let (mut files, mut answered);
-        let mut has_asked = false;
-        loop {
-            files = if pins { tenant.files.consistent().await? } else { tenant.files.clone() };
-            answered = self.run_on(&files, tenant, node, step).await;
-            // The session may have ended unnoticed, as it does when its user leaves a group.
-            if !pins || std::mem::replace(&mut has_asked, true) || !files.has_lost_its_session().await {
-                break;
-            }
-        }
-        let newest = answered.and_then(|(_, answered)| opened(files, answers_of(answered)?));
-        let older = {
+        let newest = if pins && !self.is_transaction {
+            self.open_newest_pinned(tenant, node, access).await
+        } else {
+            let step = |path: &FsPath| [self.open_step(path, access), vec![stat_op(path)]].concat();
+            self.run_on(&tenant.files, tenant, node, step).await.and_then(|(_, answered)| {
+                let answers = answers_of(answered)?;
+                let grip = self.grip_from(tenant, node.inode, &answers)?;
+                Ok((grip.clone(), self.unpinned_base(&grip, last_stat(answers)?)))
+            })
+        };
+        let own = {
             let state = &mut *node.state.lock();
             match &newest {
                 Ok((_, found)) => {
@@ -216,13 +207,61 @@ impl Tree {
                 Err(FuseError::STALE) => {}
                 Err(_) => return newest,
             }
-            let own = state.base.as_ref().filter(|base| base.tenant.number == tenant.number && !self.is_transaction);
-            let own = own.map(|base| (base.files.clone(), base.path.clone()));
-            retry.and_then(Option::as_ref).map(|reserved| (reserved.files.clone(), reserved.path.clone())).or(own)
+            state.base.clone().filter(|base| base.tenant.number == tenant.number)
         };
-        let Some((files, path)) = older else { return newest };
-        let answers = files.run(step(&path)).await.map_err(FuseError::of_known_file)?;
-        opened(files, answers)
+        match (retry.and_then(Option::as_ref), own) {
+            _ if self.is_transaction => newest,
+            (Some(Reservation { files, path, .. }), _) if pins => {
+                self.open_pinned(files, tenant, node, path, access).await
+            }
+            (Some(Reservation { files, path, .. }), _) => {
+                let step = [self.open_step(path, access), vec![stat_op(path)]].concat();
+                let answers = files.run(step).await.map_err(FuseError::of_known_file)?;
+                let grip = self.grip_from(tenant, node.inode, &answers)?;
+                Ok((grip.clone(), self.unpinned_base(&grip, last_stat(answers)?)))
+            }
+            (None, Some(own)) => {
+                let answers = own.run(self.open_step(&own.path, access)).await.map_err(FuseError::of_known_file)?;
+                let grip = self.grip_from(tenant, node.inode, &answers)?;
+                Ok((grip.clone(), own.by_handle(grip.path)))
+            }
+            (None, None) => newest,
+        }
+    }
+
+    /// By a handle that the tenant has of the node, or else by its names.
+    async fn open_newest_pinned(&self, tenant: &Arc<Tenant>, node: &Node, access: OpenAccess) -> Result<(Grip, Base)> {
+        let is_tenants = |file: &&Opener| file.grip.tenant.number == tenant.number;
+        let handle = node.state.lock().files.iter().find(is_tenants).map(|file| file.grip.path.clone());
+        if let Some(handle) = handle {
+            return self.open_pinned(&tenant.files, tenant, node, &handle, access).await;
+        }
+        let _paths = lock_paths(&[node], &[]).await;
+        for path in known_paths(node) {
+            match self.open_pinned(&tenant.files, tenant, node, &path, access).await {
+                Err(FuseError::STALE) => {}
+                opened => return opened,
+            }
+        }
+        Err(FuseError::STALE)
+    }
+
+    async fn open_pinned(
+        &self,
+        files: &Files,
+        tenant: &Arc<Tenant>,
+        node: &Node,
+        path: &FsPath,
+        access: OpenAccess,
+    ) -> Result<(Grip, Base)> {
+        let pinned = files.open_pinned(path, node.inode, access, &self.changed_files).await;
+        let base = Base::pinned(tenant, pinned.map_err(FuseError::of_known_file)?);
+        Ok((Grip { tenant: tenant.clone(), path: base.path.clone() }, base))
+    }
+
+    fn open_step(&self, path: &FsPath, access: OpenAccess) -> Step {
+        let rights = Rights { read: access.read, write: access.write, ..Rights::default() };
+        vec![Op::CheckRights { path: path.clone(), rights }, self.open_op(path, access, false)]
     }
 
     fn open_op(&self, path: &FsPath, access: OpenAccess, leases: bool) -> Op {
@@ -234,18 +273,6 @@ impl Tree {
         let handle = answers.iter().find_map(|it| if let Answer::Path(path) = it { Some(path.clone()) } else { None });
         let path = if self.is_transaction { held_path(inode) } else { handle.ok_or(FuseError::IO)? };
         Ok(Grip { tenant: tenant.clone(), path })
-    }
-
-    pub fn base_from(&self, files: Files, grip: &Grip, stat: Stat) -> Base {
-        let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
-        Base { tenant: grip.tenant.clone(), files, path, stat }
-    }
-
-    /// The file's newest version.
-    pub async fn pin(&self, grip: &Grip) -> Result<Base> {
-        let (files, mut results) = grip.tenant.files.consistent_with(|| vec![vec![stat_op(&grip.path)]]).await?;
-        let answers = results.pop().ok_or(FuseError::IO)?.map_err(FuseError::of_known_file)?;
-        Ok(self.base_from(files, grip, last_stat(answers)?))
     }
 
     /// For an open file that is about to lose its last name, with its turn. It can then still be opened through `/proc`.
@@ -288,10 +315,10 @@ impl Tree {
         let has_gone = grip.is_none();
         let grip = grip.unwrap_or_else(|| Grip { tenant: tenant.clone(), path: held_path(node.inode) });
         let file = OpenFile::new(self.opener(grip, opening, true), node.clone(), 0);
-        // Nothing is read from an empty base, so that needs no snapshot.
+        // Nothing is read from an empty base, so that needs no pin.
         let base = match stat.size {
             _ if !access.read => Ok(None),
-            0 => Ok(Some(self.base_from(tenant.files.clone(), &file.grip, stat))),
+            0 => Ok(Some(self.unpinned_base(&file.grip, stat))),
             _ => self.pin(&file.grip).await.map(Some),
         };
         {
@@ -335,6 +362,10 @@ impl Tree {
         self.open_files.lock().insert(file.handle, file.clone());
         if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
             self.nodes.lock().keep(file.node.number);
+        }
+        // Its watch may have fired before the node had the pin. One that has no pin gets it if it stays open.
+        if file.node.state.lock().base.as_ref().is_some_and(|base| base.is_pinned()) {
+            self.look_again_if_due(&file.node);
         }
     }
 
@@ -410,6 +441,7 @@ impl Tree {
                 None => {}
             }
             self.lease_news.notify_one();
+            self.look_again_if_due(node);
         }
         self.tidy(node);
     }

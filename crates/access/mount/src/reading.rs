@@ -10,13 +10,14 @@ use pactfs_types::ErrorKind;
 use parking_lot::MutexGuard;
 use rangemap::RangeSet;
 
+use crate::base::Base;
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::layer::lay_over;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::read_ahead::{ReadAhead, ReadSource};
-use crate::state::{Base, State};
+use crate::state::State;
 use crate::tree::{Tree, describe};
 
 const CUT_LOOK_GAPS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(50);
@@ -93,7 +94,7 @@ impl Tree {
             return spare.clone();
         }
         let spare = match self.pin(&file.grip).await {
-            Ok(newest) => in_place_of(base, newest),
+            Ok(newest) => newest.in_place_of(base),
             Err(FuseError::STALE) => None,
             Err(_) => return None,
         };
@@ -111,7 +112,6 @@ impl Tree {
             if !std::ptr::eq(read.as_ptr(), &*base) {
                 (*read, *read_ahead) = (Arc::downgrade(&base), ReadAhead::default());
             }
-            // A transaction reads by held paths, which the client does not cache.
             let is_stray = !self.is_transaction && read_ahead.note_if_stray(&range);
             (!is_stray).then(|| read_ahead.read(&base, range.clone(), &self.read_ahead_budget))
         };
@@ -130,8 +130,8 @@ impl Tree {
         }
         // Its pin may have expired while we were paused, or have been another user's who has been revoked.
         let renewed = match spare {
-            Some(spare) if !spare.files.has_lost_its_session().await => Some(spare),
-            _ => in_place_of(&base, self.pin(&file.grip).await?),
+            Some(spare) if !spare.is_lost().await => Some(spare),
+            _ => self.pin(&file.grip).await?.in_place_of(&base),
         };
         let Some(renewed) = renewed else {
             tracing::warn!(
@@ -149,10 +149,4 @@ impl Tree {
             .for_each(|own| *own = renewed.clone());
         Ok(vec![renewed.read(range).await?])
     }
-}
-
-/// `None` unless `newest` has all the bytes of `base`.
-fn in_place_of(base: &Base, newest: Base) -> Option<Arc<Base>> {
-    let has_all = newest.stat.file_version() == base.stat.file_version() || newest.stat.continues(&base.stat);
-    has_all.then(|| Arc::new(Base { stat: base.stat.clone(), ..newest }))
 }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use pactfs_types::ErrorKind;
 use pactfs_types::op::Stat;
 
+use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::following::new_bytes;
@@ -21,7 +22,6 @@ use crate::open_file::OpenFile;
 use crate::opener::{Opener, Stance};
 use crate::processes::lineage;
 use crate::read_ahead::ReadSource;
-use crate::state::Base;
 use crate::stats::{last_stat, stat_op};
 use crate::tree::{Tree, describe};
 

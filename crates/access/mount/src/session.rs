@@ -122,7 +122,7 @@ impl Served {
         tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
         if !tree.is_transaction {
             _ = connection.map(widen_read_ahead);
-            tokio::spawn(Tree::poll(Arc::downgrade(&tree)));
+            tokio::spawn(Tree::follow_changes(Arc::downgrade(&tree)));
             tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
         }
         let (serves, serving) = watch::channel(());

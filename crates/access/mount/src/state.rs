@@ -4,48 +4,26 @@
 //! exactly the kernel's, because both change only during a system call on the node.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use fuser::FileHandle;
-use pactfs_client::Files;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::open_files::FileVersion;
-use pactfs_types::{FsPath, InodeId, Position, TxnId};
+use pactfs_types::{InodeId, Position, TxnId};
 use tokio::sync::RwLock;
 
+use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::opener::Opener;
-use crate::read_ahead::ReadSource;
 use crate::spill::Spill;
-use crate::tenants::{Grip, Tenant};
+use crate::tenants::Grip;
 
 /// How long after its last write in place a node keeps a lease that another wants.
 const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// How many of a node's earlier versions it recognizes.
 const LINEAGE_MAX: usize = 8;
-
-/// Where one version of a file can be read, whatever becomes of the file.
-pub struct Base {
-    pub tenant: Arc<Tenant>,
-    /// A transaction that never commits, or the mounted one.
-    pub files: Files,
-    pub path: FsPath,
-    pub stat: Stat,
-}
-
-impl ReadSource for Base {
-    fn size(&self) -> u64 {
-        self.stat.size
-    }
-
-    async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
-        self.files.read_range(&self.path, range.start, range.end - range.start).await
-    }
-}
 
 /// What a stat from the cluster says of a node.
 #[derive(PartialEq, Eq)]

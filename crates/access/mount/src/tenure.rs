@@ -13,6 +13,8 @@ pub struct Tenure {
     pub tenant: Arc<Tenant>,
     pub hold: Hold,
     pub taken: Instant,
+    /// Whether there is reason to ask how it stands, though it is not known to be recalled.
+    pub is_in_question: bool,
     /// Until when it is kept though nothing needs it.
     pub kept_until: Instant,
     /// For each open that was stale and has yet to try again: until when it is kept for that.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
-use pactfs_client::{Answered, Files, Options};
+use pactfs_client::{Answered, ChangedFiles, Files, Options};
 use pactfs_types::op::{Answer, Kind, Op, Step};
 use pactfs_types::{ErrorKind, FsPath, InodeId};
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ use crate::trouble::Trouble;
 pub struct Tree {
     pub tenants: Tenants,
     pub is_transaction: bool,
+    /// The group that its user's new files get, if it has one user and may ask.
+    pub usual_group: Option<String>,
     pub timeout: Duration,
     pub nodes: Mutex<Nodes>,
     pub open_files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
@@ -46,6 +48,7 @@ pub struct Tree {
     pub active: Mutex<FxHashMap<INodeNo, Arc<Node>>>,
     /// A node of each file whose lease we hold, kept likewise.
     pub leased: Mutex<FxHashMap<InodeId, Arc<Node>>>,
+    pub changed_files: ChangedFiles,
     pub losses: Losses,
     pub lease_news: Arc<Notify>,
     /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
@@ -76,7 +79,13 @@ impl Tree {
             // Only a user can ask.
             Scope::AllUsers(client) => (bare_stat(InodeId::ROOT, Kind::Dir, 0, 0), client.timeout()),
         };
+        let user = match &scope {
+            Scope::Everyday(client) => Some(client.whoami().await?),
+            Scope::Transaction(files) => files.user().await?,
+            Scope::AllUsers(_) => None,
+        };
         Ok(Self {
+            usual_group: user.map(|user| user.primary_group().to_owned()),
             is_transaction: matches!(scope, Scope::Transaction(_)),
             tenants: Tenants::new(scope, leases),
             timeout,
@@ -85,6 +94,7 @@ impl Tree {
             closed: Notify::new(),
             active: Mutex::default(),
             leased: Mutex::default(),
+            changed_files: ChangedFiles::default(),
             losses: Losses::default(),
             lease_news: Arc::default(),
             naming_times: Mutex::default(),

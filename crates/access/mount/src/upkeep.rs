@@ -32,6 +32,7 @@ impl Tree {
                     this.drain_soon(&node, is_old);
                 } else {
                     this.tidy(&node);
+                    this.look_again_if_due(&node);
                 }
             }
         }

@@ -10,6 +10,7 @@ use crate::config::Layout;
 use crate::datanode::DatanodeInfo;
 use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, JobCalls, Replicating};
+use crate::file_pins::{PinClaim, PinRequest, PinResponse};
 use crate::format::Since;
 use crate::history::CommitMark;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
@@ -177,6 +178,8 @@ pub enum Request {
     StoredNamenodes,
     /// An idle datanode's long poll. Answered by `HasOrders` as soon as a report would bring it work, or by `Done` after a while.
     AwaitOrders { datanode: NodeName },
+    /// Answered by `Pins`, or refused as expired.
+    Pins { session: SessionId, request: Box<PinRequest> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -239,6 +242,7 @@ pub enum Response {
     /// For what. Since format 4.
     Waiting(String),
     HasOrders,
+    Pins(PinResponse),
 }
 
 /// While it stands, no other client's commit changes the file's bytes.
@@ -295,8 +299,7 @@ pub enum Prognosis {
 /// The answer knows nothing of the transaction's own writes, and counts as read only once it runs `Op::HasRead`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SideRead {
-    /// `None` for the snapshot of the job that `warrant` names.
-    pub grant: Option<Signed<Grant>>,
+    pub grant: ReadGrant,
     /// Any that the caller holds. The tickets in the answer expire with it, so only a coordinator ever gives time.
     pub ticket: Signed<ReadTicket>,
     pub path: FsPath,
@@ -306,13 +309,23 @@ pub struct SideRead {
     pub warrant: Option<Warrant>,
 }
 
+/// What entitles a side read to its snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReadGrant {
+    Transaction(Signed<Grant>),
+    File(Signed<PinClaim>),
+    /// The snapshot of the job that its warrant names.
+    Job,
+}
+
 /// Keeps a session alive, and tells a new coordinator which snapshots to keep. Sent every few seconds, and at once
 /// to a new coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub session: SessionId,
     /// The latest reign that the client had heard of before it drew this up. A renewal that is carried over to a
-    /// later one extends the lease, but may lack snapshots that were granted meanwhile.
+    /// later one extends the lease, but may lack snapshots that were granted meanwhile. A client that has yet to restore its
+    /// [file pins](crate::file_pins) in that reign gives reign 0.
     pub reign: Reign,
     /// The client is done with every transaction below this that is not in `open`. None of them commits any more.
     pub next_seq: u64,

@@ -32,6 +32,8 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// Applies to a user's sessions too.
     pub user_transactions_max: usize,
+    /// The most file pins of one user. Each takes about 200 bytes.
+    pub user_open_files_max: usize,
     /// About the most memory that all open transactions may hold: what they wrote and read, and their last answers.
     pub transaction_memory_bytes: usize,
     /// A transaction that has made no request for this long gives its memory up to any that waits.
@@ -75,6 +77,7 @@ impl Config {
             worker_lease_min: Duration::from_secs(40),
             outcome_retention: Duration::from_secs(3600),
             user_transactions_max: 40_000,
+            user_open_files_max: 2_000_000,
             transaction_memory_bytes: 8 << 30,
             idle_before_eviction: Duration::from_secs(20),
             turn_max: Duration::from_secs(2),

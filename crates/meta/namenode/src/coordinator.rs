@@ -24,6 +24,7 @@ use crate::disk_reserve::DiskReserve;
 use crate::exports::Exports;
 use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
+use crate::file_pins::FilePins;
 use crate::folder_leases::FolderLeases;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
@@ -56,6 +57,7 @@ pub(crate) struct Coordinator {
     pub file_leases: Arc<FileLeases>,
     pub file_locks: FileLocks,
     pub folder_leases: Arc<FolderLeases>,
+    pub file_pins: Arc<FilePins>,
     /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
     pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,

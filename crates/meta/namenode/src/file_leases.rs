@@ -6,22 +6,23 @@
 //! wait, and leases are given in the order of [claims](Claim). So nobody starves, and no two wait for each other here.
 //!
 //! That is waiting for a client, so it is bounded. Only one who may write a file can take its lease, and that is broken if
-//! somebody waits while its holder has no session, or has not tended it for as long as a session lasts. The holder
-//! finds that out by asking, so no answer rests on the clock.
+//! somebody waits while its holder has no session, or has not tended it for as long as a session lasts. A long poll tells
+//! the holder of a recall, and it then asks how the lease stands, so no answer rests on the clock.
 //!
 //! Each lease is a row, so that a successor honours it. The table here mirrors those, and changes with them in the sequencer.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{FileLease, Standing};
+use pactfs_types::file_pins::PIN_PAGE_MAX;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, InodeId, Position, User};
+use pactfs_types::{Error, InodeId, Position, SessionId, User};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::config::Config;
 use crate::sessions::{Holder, Session};
@@ -74,6 +75,10 @@ struct Table {
     files: BTreeMap<InodeId, File>,
     leases_by_user: BTreeMap<String, usize>,
     claims_made: u64,
+    /// By client, the files whose leases have been recalled and not tended since.
+    untold: BTreeSet<(SessionId, InodeId)>,
+    /// By client, for as long as it has a long poll.
+    polls: BTreeMap<SessionId, Weak<Notify>>,
 }
 
 impl Table {
@@ -84,9 +89,14 @@ impl Table {
         file.changed.send_replace(());
         let is_wanted = file.is_wanted();
         match &mut file.lease {
-            Some(lease) => lease.recalled = lease.recalled.or(is_wanted.then_some(Duration::ZERO)),
+            Some(lease) if is_wanted && lease.recalled.is_none() => {
+                lease.recalled = Some(Duration::ZERO);
+                let client = lease.row.holder.client;
+                self.untold.insert((client, inode));
+                self.polls.get(&client).and_then(Weak::upgrade).inspect(|poll| poll.notify_waiters());
+            }
             None if file.claims.is_empty() => _ = self.files.remove(&inode),
-            None => {}
+            _ => {}
         }
     }
 
@@ -100,6 +110,7 @@ impl Table {
         let Some(file) = self.files.get_mut(&lease.inode).filter(|_| is_held) else { return Standing::Ended };
         let (is_wanted, was_recalled) = (file.is_wanted(), file.lease.as_ref().is_some_and(|it| it.recalled.is_some()));
         file.lease.iter_mut().for_each(|lease| lease.recalled = is_wanted.then_some(Duration::ZERO));
+        self.untold.remove(&(lease.client, lease.inode));
         if was_recalled { Standing::Recalled } else { Standing::Held }
     }
 
@@ -223,6 +234,35 @@ impl FileLeases {
         self.0.lock().tend(lease, opener)
     }
 
+    /// Waits until some of this holder's leases have been recalled and not tended since, and gives a page of their files.
+    pub async fn recalled(&self, holder: Holder) -> Vec<InodeId> {
+        let poll = {
+            let mut table = self.0.lock();
+            let known = table.polls.entry(holder.client).or_default();
+            let poll = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&poll);
+            poll
+        };
+        loop {
+            let news = poll.notified();
+            {
+                let table = self.0.lock();
+                let untold = table.untold.range((holder.client, InodeId::default())..);
+                let files = untold.take_while(|(client, _)| *client == holder.client).map(|&(_, file)| file);
+                let own = files.filter(|file| !table.files[file].is_leased_to_another(holder));
+                let page = Vec::from_iter(own.take(PIN_PAGE_MAX));
+                if !page.is_empty() {
+                    return page;
+                }
+            }
+            news.await;
+        }
+    }
+
+    pub fn forget_ended_polls(&self) {
+        self.0.lock().polls.retain(|_, poll| poll.strong_count() > 0);
+    }
+
     pub fn stands(&self, lease: FileLease, opener: Bearer) -> bool {
         self.0.lock().find(lease, opener).is_some()
     }
@@ -261,6 +301,7 @@ impl FileLeases {
         let Some(user) = table.find(lease, opener).map(|found| found.row.user.clone()) else { return };
         draft.remove(file_leases_key().with(lease.inode));
         table.leases_by_user.entry(user).and_modify(|leases| *leases -= 1);
+        table.untold.remove(&(lease.client, lease.inode));
         table.change(lease.inode, |file| file.lease = None);
     }
 }

@@ -21,6 +21,7 @@
 //! | `exports` | the checkpoints that are being read into backups |
 //! | `pipeline` | group commit |
 //! | `admission`, `disk_reserve`, `quotas`, `turns`, `pins`, `txn_table`, `rights` | overload, full disks, uncommitted blocks, starvation, snapshots in use, outcomes, roles |
+//! | `file_pins` | the versions that open files keep, and telling their readers of changes |
 //! | `last_room` | sharing the last room on full disks among users |
 //! | `auditor` | what goes into the audit log |
 //! | `revocations`, `registry` | the list of revoked keys, and the rows of users and revoked nodes |
@@ -39,6 +40,7 @@ mod elevator;
 mod exports;
 mod file_leases;
 mod file_locks;
+mod file_pins;
 mod folder_leases;
 mod last_room;
 mod memory;

@@ -20,6 +20,7 @@ use crate::coordinator::{Coordinator, reign_ms};
 use crate::disk_reserve::DiskReserve;
 use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
+use crate::file_pins::FilePins;
 use crate::folder_leases::FolderLeases;
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
@@ -50,7 +51,9 @@ impl Coordinator {
         }
         revocations.catch_up();
         let (pins, inheritance) = Pins::inherit(store);
-        let (pipeline, batcher) = Pipeline::start(host, store, leadership.clone(), pins.clone(), config.clone());
+        let file_pins = FilePins::new(store.clone());
+        let (pipeline, batcher) =
+            Pipeline::start(host, store, leadership.clone(), pins.clone(), file_pins.clone(), config.clone());
         let filesystem = match ReadView::newest(store).filesystem() {
             Some(filesystem) => filesystem,
             None => {
@@ -141,6 +144,7 @@ impl Coordinator {
                 leadership,
                 pipeline,
                 pins,
+                file_pins,
                 reserve,
                 revocations,
                 auditor,

@@ -187,6 +187,10 @@ pub(crate) fn session_if_open(view: ReadView, txn: TxnId) -> Option<SessionRow> 
     (session.marks.allow(txn.seq) && recorded(view, txn).is_none()).then_some(session)
 }
 
+pub(crate) fn open_session(view: ReadView, id: SessionId) -> Option<SessionRow> {
+    view.get(&session_key(id))
+}
+
 pub(crate) fn last_session(view: ReadView) -> SessionId {
     view.get(&Own::LastSession.key()).unwrap_or_default()
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_store::{Store, bytes_freed_by};
+use pactfs_store::{Store, Superseded, bytes_freed_by};
 use pactfs_types::{BlockId, Position};
 
 use crate::rows::snapshot::Snapshot;
@@ -45,8 +45,13 @@ impl Shares {
 }
 
 impl Sheddable {
-    /// It reads every superseded version.
-    pub fn find(store: &Store, mut pins: BTreeMap<Position, usize>, narrow: &[Arc<Snapshot>]) -> Self {
+    /// It reads every superseded version. `is_open` tells whether an open file keeps one.
+    pub fn find(
+        store: &Store,
+        mut pins: BTreeMap<Position, usize>,
+        narrow: &[Arc<Snapshot>],
+        is_open: impl Fn(&Superseded) -> bool,
+    ) -> Self {
         let (view, end, mut snapshots) = (ReadView::newest(store), store.applied(), BTreeSet::new());
         for pin in view.scheduled_snapshots().iter().rev().skip(1) {
             snapshots.insert(pin.position);
@@ -64,6 +69,7 @@ impl Sheddable {
                 let Some(&oldest) = showing.next() else { continue };
                 if pins.range(life.clone()).next().is_some()
                     || narrow.iter().any(|pin| life.contains(&pin.position()) && pin.needs_row(&version.key))
+                    || is_open(version)
                 {
                     continue;
                 }

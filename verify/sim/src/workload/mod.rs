@@ -4,5 +4,6 @@ pub mod batch_users;
 pub mod batch_worker;
 pub mod commands;
 pub mod job_users;
+pub mod open_files;
 pub mod readers;
 pub mod transactions;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_host::Host;
 use pactfs_types::coordinator::Request;
@@ -24,7 +24,8 @@ pub async fn run(world: &World, host: &Host, connect: impl Fn() -> Client) {
     let patcher = world.dice.percent(40).then(|| user.work(true));
     let workers = join_all((0..world.dice.within(1..=3)).map(|_| user.work(false)).chain(patcher));
     let rereaders = join_all((0..world.dice.pick(&[0, 0, 0, 2])).map(|_| user.keep_rereading()));
-    join3(workers, rereaders, observer.observe()).await;
+    let opener = join_all(world.knobs.has_open_files.then(|| super::open_files::run(world, host, &user.client)));
+    join4(workers, rereaders, opener, observer.observe()).await;
     if world.dice.percent(80) {
         user.client.close().await;
     }

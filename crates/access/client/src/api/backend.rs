@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_host::Host;
-use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::coordinator::{ReadGrant, Request, Response};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result, TxnId};
@@ -185,7 +185,7 @@ impl Autocommit {
     pub async fn locate_at_member(&self, range: &FileRange) -> Option<Located> {
         let Some(Delegation::Job(warrant)) = &self.login.delegation else { return None };
         self.at.as_ref().filter(|&at| *at == warrant.pin)?;
-        self.login.plane.side_reader.locate(None, Some(warrant.clone()), range).await
+        self.login.plane.side_reader.locate(ReadGrant::Job, Some(warrant.clone()), range).await
     }
 
     async fn run(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {

@@ -10,6 +10,7 @@ pub mod change;
 pub mod client;
 pub mod diff;
 mod fields;
+pub mod file_pins;
 pub mod files;
 pub mod lister;
 pub mod looks;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pactfs_types::coordinator::{FileLease, Occupant, Request, Response, Standing, Start};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::open_files::{Lock, SetLocks};
-use pactfs_types::{ErrorKind, FsPath, InodeId, Result};
+use pactfs_types::{ErrorKind, FsPath, InodeId, Result, User};
 
 use super::backend::Backend;
 use super::change::Change;
@@ -85,9 +85,14 @@ impl Client {
 }
 
 impl Files {
-    /// Whether this is a transaction that has failed because its session had ended. Another would begin in a new one.
-    pub async fn has_lost_its_session(&self) -> bool {
-        matches!(&self.0, Backend::Owned(owner, _) if !owner.driver.is_open() && owner.session.has_expired().await)
+    /// Whose rights it has. `None` in a transaction of another process's.
+    pub async fn user(&self) -> Result<Option<User>> {
+        let login = match &self.0 {
+            Backend::Autocommit(autocommit) => &autocommit.login,
+            Backend::Owned(owner, _) => &owner.login,
+            Backend::Joined(_) => return Ok(None),
+        };
+        Client::of(login.clone()).whoami().await.map(Some)
     }
 }
 

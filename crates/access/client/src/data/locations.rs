@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use super::range::FileRange;
 use super::tickets::TICKET_AGE_MAX;
 
-const REGION_BYTES: u64 = 32 << 20;
+pub const REGION_BYTES: u64 = 32 << 20;
 /// No region is evicted before its time. So however many a reader visits, few are located for nothing.
 const REGIONS_MAX: usize = 64;
 
@@ -33,6 +33,11 @@ struct LocatedRegion {
 impl Locations {
     pub fn new(misses_before_locating: u32) -> Self {
         Self { misses_before_locating, regions: Mutex::default() }
+    }
+
+    /// Takes in the locations of a file's first region, which were asked for at that time.
+    pub fn begin_with(&mut self, path: FsPath, since: Instant, located: Located) {
+        *self.regions.get_mut() = vec![LocatedRegion { path, start: 0, since, misses: 0, located: Some(located) }];
     }
 
     /// `None` if no one region's answer holds all of `range`. `ask` runs a `Locate`.

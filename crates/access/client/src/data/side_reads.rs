@@ -14,7 +14,7 @@ use std::time::Duration;
 use pactfs_host::{Host, Instant};
 use pactfs_net::CoordinatorLink;
 use pactfs_types::NodeName;
-use pactfs_types::coordinator::{Grant, Refusal, Request, Response, SideRead};
+use pactfs_types::coordinator::{ReadGrant, Refusal, Request, Response, SideRead};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::Located;
 use pactfs_types::ticket::{ReadTicket, Signed};
@@ -72,13 +72,7 @@ impl SideReader {
         }
     }
 
-    /// Locates a range at the snapshot of `grant`, or else at that of the job which `warrant` names.
-    pub async fn locate(
-        &self,
-        grant: Option<Signed<Grant>>,
-        warrant: Option<Warrant>,
-        range: &FileRange,
-    ) -> Option<Located> {
+    pub async fn locate(&self, grant: ReadGrant, warrant: Option<Warrant>, range: &FileRange) -> Option<Located> {
         let now = self.host.now();
         let (asked_at, ticket) = self.ticket.lock().clone()?;
         if now - asked_at >= TICKET_AGE_MAX || ticket.claim.validity.reign < self.link.reign() {

@@ -5,6 +5,7 @@
 //! | `owned` | beginning a transaction, and aborting it when its last handle is dropped |
 //! | `login`, `session` | one user's current session, and its lease |
 //! | `lock_claims`, `run_fence` | ending a client's work with its locks, or with its batch script's run |
+//! | `file_pins` | the versions that a session's open files keep, and news of changes to them |
 //! | `read`, `short_read` | reading file bytes at the transaction's snapshot |
 //! | `driver` | the transaction's state, its queue of steps, and its commit |
 //! | `request_log` | replaying the transaction to a new coordinator |
@@ -13,6 +14,7 @@
 
 pub mod deferred_writes;
 pub mod driver;
+pub mod file_pins;
 pub mod footprint;
 pub mod lock_claims;
 pub mod login;

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::driver::Driver;
+use super::file_pins::SessionPins;
 use crate::data::own_blocks::OwnBlocks;
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
@@ -44,6 +45,8 @@ pub struct ClientSession {
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     plane: Arc<DataPlane>,
+    pub pins: SessionPins,
+    has_ended: Notify,
     cluster: Arc<ClusterLink>,
     state: Mutex<State>,
     renew_early: Arc<Notify>,
@@ -88,6 +91,8 @@ impl ClientSession {
             may_stream,
             uploads,
             plane,
+            pins: SessionPins::new(cluster.clone(), id, renew_early.clone()),
+            has_ended: Notify::new(),
             cluster,
             state: Mutex::new(state),
             renew_early,
@@ -145,6 +150,14 @@ impl ClientSession {
         self.state.lock().ended
     }
 
+    /// Resolves once we have heard that it has ended.
+    pub async fn ended(&self) {
+        let ends = self.has_ended.notified();
+        if !self.has_ended() {
+            ends.await;
+        }
+    }
+
     pub async fn has_expired(&self) -> bool {
         if !self.state.lock().ended {
             self.renew(self.cluster.coordinator.reign()).await;
@@ -163,6 +176,7 @@ impl ClientSession {
         let warrants = warrants.into_values().collect();
         let watched = drivers.iter().filter_map(|driver| Some((driver.id.seq, driver.prepare_for_check()?))).collect();
         let open = drivers.into_iter().map(|driver| (driver.id.seq, driver.held(reign))).collect();
+        let reign = if self.pins.are_known_in(reign) { reign } else { Reign::default() };
         let request = Request::Renew(Renewal { session: self.id, reign, next_seq, open, warrants, watched });
         match self.cluster.ask_until(&request, sent_at + LEASE / 2).await {
             Ok(Response::Renewed { aborted, is_outdated, prognoses, ticket }) => {
@@ -197,6 +211,8 @@ impl ClientSession {
     /// Ends the open transactions, but for those committing: they learn their own outcome. False if it had ended.
     fn end(&self, why: &Error) -> bool {
         let had_ended = std::mem::replace(&mut self.state.lock().ended, true);
+        self.pins.end();
+        self.has_ended.notify_waiters();
         for driver in self.open_transactions().1 {
             driver.end_if_open(why.clone());
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_types::coordinator::Grant;
+use pactfs_types::coordinator::{Grant, ReadGrant};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Answer, Extent, Located, Op, ReadVersion};
 use pactfs_types::ticket::Signed;
@@ -48,7 +48,7 @@ pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<O
         return Ok(portion);
     }
     let Some(grant) = driver.grant_for_side_read(range) else { return Ok(None) };
-    match plane.side_reader.locate(Some(grant), driver.warrant.clone(), range).await {
+    match plane.side_reader.locate(ReadGrant::Transaction(grant), driver.warrant.clone(), range).await {
         Some(located) if driver.note_side_read(range) => read_as_located(plane, range, located).await,
         _ => Ok(None),
     }
@@ -92,7 +92,9 @@ async fn version(driver: &Arc<Driver>, path: &FsPath) -> Result<Option<CachedVer
 
 /// It is no part of the transaction's reads, since nobody has seen these bytes yet.
 async fn fetch_region(plane: Arc<DataPlane>, grant: Signed<Grant>, warrant: Option<Warrant>, fill: Fill) {
-    let Some(mut located) = plane.side_reader.locate(Some(grant), warrant, &fill.range).await else { return };
+    let Some(mut located) = plane.side_reader.locate(ReadGrant::Transaction(grant), warrant, &fill.range).await else {
+        return;
+    };
     keep_dense_blocks(&mut located);
     let valid = located.extents.iter().map(|it| it.file_offset..it.file_offset + u64::from(it.bytes)).collect();
     if let Ok(Some(Portion { parts, finished: true, .. })) = read_as_located(&plane, &fill.range, located).await {

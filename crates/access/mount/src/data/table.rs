@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::shared_file::SharedFile;
 use super::view::{FoundPath, SnapshotView};
-use crate::attributes::{OwnerIds, ShownOwners, bare_folder};
+use crate::attributes::{OwnerIds, bare_folder};
 use crate::fault::{FuseError, Result};
 
 /// Programs size their buffers by it, and so fetch at least this much wherever they seek.
@@ -122,8 +122,7 @@ impl ViewNodes {
             // A task's account is its group too.
             let gid = if uid == Uid::effective().as_raw() { Gid::effective().as_raw() } else { uid };
             let blksize = PREFERRED_READ_BYTES;
-            let mut attributes =
-                FileAttr { uid, gid, perm, blksize, ..OwnerIds::new(ShownOwners::AllOurs).attributes(number, &stat) };
+            let mut attributes = FileAttr { uid, gid, perm, blksize, ..OwnerIds::blank().attributes(number, &stat) };
             if view.owns_all && stat.kind == Kind::File {
                 // An overlay does not mark its copy of a file that has several names.
                 attributes.nlink = 1;

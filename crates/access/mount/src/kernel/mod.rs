@@ -61,8 +61,8 @@ impl KernelRequests {
             Tenants::One(_) => (ShownOwners::UnknownAsOurs, usual_time),
         };
         Self {
+            owner_ids: OwnerIds::new(shown, tree.usual_group.clone()),
             tree,
-            owner_ids: OwnerIds::new(shown),
             only_account: None,
             folder_name_time,
             listings: Listings::default(),
@@ -71,7 +71,7 @@ impl KernelRequests {
 
     /// The mount's namespace has served other accounts before, and a process of theirs may have kept a way into it.
     pub fn hosted_for(self, account: Option<u32>) -> Self {
-        Self { owner_ids: OwnerIds::all_of(account), only_account: account, ..self }
+        Self { owner_ids: OwnerIds::all_of(account, self.tree.usual_group.clone()), only_account: account, ..self }
     }
 
     async fn caller(&self, request: &Call) -> fault::Result<Arc<Tenant>> {

@@ -1,4 +1,4 @@
-//! Follower reads, which we call *side reads*: any member can tell a transaction where a file's bytes are, to spare the
+//! Follower reads, which we call *side reads*: any member can tell a reader where a file's bytes are, to spare the
 //! coordinator.
 //!
 //! Only the coordinator knows which snapshots are pinned, so a member cannot be sure that the versions of this snapshot
@@ -12,11 +12,12 @@
 use std::sync::Arc;
 
 use pactfs_namespace::{ReadView, Snapshot, Transaction};
-use pactfs_types::coordinator::{Grant, Refusal, SideRead};
+use pactfs_types::coordinator::{Grant, ReadGrant, Refusal, SideRead};
 use pactfs_types::delegation::Delegation;
+use pactfs_types::file_pins::PinClaim;
 use pactfs_types::op::{Answer, Located, Op};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity, Position, User};
+use pactfs_types::{Error, Identity, User};
 
 use super::NamenodeState;
 use crate::auditor::Requester;
@@ -29,13 +30,16 @@ impl NamenodeState {
         let bearer = Bearer::of(peer);
         let forged = || Error::denied("that grant or ticket is forged, or is somebody else's");
         let ticket = self.ticket_key.verify(&request.ticket).filter(|it| it.bearer == bearer).ok_or_else(forged)?;
-        let grant = request.grant.as_ref().map(|grant| self.config.key.verify(grant).ok_or_else(forged)).transpose()?;
         if !self.replica.is_member() {
             return Err(Refusal::Busy(format!("{} is not a member", self.name)));
         }
-        let mut located = match grant {
-            Some(grant) => self.locate_for_transaction(peer, grant, request)?,
-            None => self.locate_for_job(peer, request),
+        let key = &self.config.key;
+        let mut located = match &request.grant {
+            ReadGrant::Transaction(it) => {
+                self.locate_for_transaction(peer, key.verify(it).ok_or_else(forged)?, request)?
+            }
+            ReadGrant::File(pin) => self.locate_for_open_file(peer, key.verify(pin).ok_or_else(forged)?, request),
+            ReadGrant::Job => self.locate_for_job(peer, request),
         };
         located.iter_mut().for_each(|located| located.sign_tickets(&self.ticket_key, bearer, ticket.validity));
         Ok(located)
@@ -64,7 +68,25 @@ impl NamenodeState {
             return Ok(None);
         }
         let is_sure = |located: &Located| located.is_solid(request.length);
-        Ok(self.locate(Requester::within(peer, grant.txn), user, grant.snapshot, request, is_sure))
+        Ok(self.locate(
+            Requester::within(peer, grant.txn),
+            user,
+            Snapshot::new(self.store.clone(), grant.snapshot),
+            request,
+            is_sure,
+        ))
+    }
+
+    fn locate_for_open_file(&self, peer: &Identity, pin: &PinClaim, request: &SideRead) -> Option<Located> {
+        let view = ReadView::newest(&self.store);
+        let session = txn_table::open_session(view, pin.session).filter(|it| it.opener == Bearer::of(peer))?;
+        check_still_acts_for(view, peer, &session.user, request.warrant.as_ref()).ok()?;
+        let snapshot = Snapshot::of_file(self.store.clone(), pin.position, pin.file);
+        let (requester, is_applied) =
+            (Requester { peer, txn: None, snapshot: None }, self.store.applied() >= pin.position);
+        self.locate(requester, Arc::new(session.user), snapshot, request, |it| {
+            is_applied && it.is_solid(request.length)
+        })
     }
 
     fn locate_for_job(&self, peer: &Identity, request: &SideRead) -> Option<Located> {
@@ -79,18 +101,17 @@ impl NamenodeState {
             is_kept && view().named_pin(&warrant.pin).is_some_and(|still| still.position == pin.position)
         };
         let requester = Requester { peer, txn: None, snapshot: Some(&warrant.pin) };
-        self.locate(requester, Arc::new(user), pin.position, request, is_sure)
+        self.locate(requester, Arc::new(user), Snapshot::new(self.store.clone(), pin.position), request, is_sure)
     }
 
     fn locate(
         &self,
         requester: Requester<'_>,
         user: Arc<User>,
-        snapshot: Position,
+        snapshot: Arc<Snapshot>,
         request: &SideRead,
         is_sure: impl FnOnce(&Located) -> bool,
     ) -> Option<Located> {
-        let snapshot = Snapshot::new(self.store.clone(), snapshot);
         let mut query = Transaction::for_query(user, snapshot).with_handle_key(self.config.key.clone());
         let locate = Op::Locate { path: request.path.clone(), offset: request.offset, length: request.length };
         let Some(Answer::Located(located)) = query.run(&[locate]).ok()?.pop() else { return None };

@@ -50,6 +50,7 @@ use tokio::sync::mpsc;
 use self::batch_policy::BatchPolicy;
 use self::held_results::{HeldResults, Release};
 use crate::Config;
+use crate::file_pins::FilePins;
 use crate::pins::{Pin, Pins};
 
 /// Past this many changes queued, requests that would add more are told to come back.
@@ -70,7 +71,14 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn start(host: &Host, store: &Store, leadership: Leadership, pins: Pins, config: Arc<Config>) -> (Self, Task) {
+    pub fn start(
+        host: &Host,
+        store: &Store,
+        leadership: Leadership,
+        pins: Pins,
+        file_pins: Arc<FilePins>,
+        config: Arc<Config>,
+    ) -> (Self, Task) {
         let held = Arc::<HeldResults>::default();
         let while_held = Arc::downgrade(&held);
         leadership.on_decided(move |position| while_held.upgrade().iter().for_each(|it| it.release_through(position)));
@@ -91,6 +99,7 @@ impl Pipeline {
             in_flight_bytes: 0,
             appended: store.applied(),
             pins,
+            file_pins,
             named_pins,
             figures: figures.clone(),
             counted_until: host.now(),
@@ -160,6 +169,7 @@ struct Batcher {
     in_flight_bytes: usize,
     appended: Position,
     pins: Pins,
+    file_pins: Arc<FilePins>,
     /// As of the last sealed batch.
     named_pins: BTreeMap<String, Pin>,
     figures: Arc<Mutex<Batching>>,
@@ -289,6 +299,7 @@ impl Batcher {
 
     fn settle(&mut self, decided: Decided) {
         self.in_flight_bytes -= decided.bytes;
+        self.file_pins.note_changes(decided.position, self.sequencer.changed_inodes(decided.position));
         self.sequencer.decided(decided.position);
         self.figures.lock().in_flight_us += (self.host.now() - decided.left_at).as_micros() as u64;
     }

@@ -22,17 +22,26 @@ use crate::rights::check_still_acts_for;
 use crate::sessions::{Holder, Session};
 
 impl Coordinator {
-    pub(crate) async fn session_to_lease(
+    pub(crate) async fn open_session_of(
         self: &Arc<Self>,
         peer: &Identity,
         session: SessionId,
-        warrant: Option<&Warrant>,
     ) -> Result<Arc<Session>, Refusal> {
         let Some(session) = self.sessions.get_own(session, peer)? else {
             // Its end may still be on its way to the members.
             self.change_for(peer, |_, _| ()).await?;
             return Err(Error::expired(format!("session {session} has expired")).into());
         };
+        Ok(session)
+    }
+
+    pub(crate) async fn session_to_lease(
+        self: &Arc<Self>,
+        peer: &Identity,
+        session: SessionId,
+        warrant: Option<&Warrant>,
+    ) -> Result<Arc<Session>, Refusal> {
+        let session = self.open_session_of(peer, session).await?;
         if let Err(refusal) = check_still_acts_for(ReadView::newest(&self.store), peer, &session.user, warrant) {
             self.leadership.confirm_for_client().await?;
             return Err(refusal.into());
@@ -97,7 +106,7 @@ impl Coordinator {
         Ok(probed.map(drop)?)
     }
 
-    /// A user may have as many leases as open files, each of which has a transaction.
+    /// A user may have as many leases as transactions.
     fn give(&self, draft: &mut Draft, claim: &Claim, session: &Session) -> Result<Option<FileLease>, Error> {
         let given = self.file_leases.give(draft, claim, &session.user, self.config.user_transactions_max)?;
         if let Some((_, true)) = given {
@@ -152,6 +161,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn break_overdue_leases(self: &Arc<Self>, round: Duration) {
+        self.file_leases.forget_ended_polls();
         if self.file_leases.is_empty() {
             return;
         }

@@ -10,6 +10,7 @@ mod end;
 mod execute;
 mod file_leases;
 mod file_locks;
+mod file_pins;
 mod folder_leases;
 mod leases;
 mod namenodes;
@@ -114,6 +115,9 @@ impl Coordinator {
             }
             Request::TendLeases { kept, returned } => {
                 self.tend_leases(peer, kept, returned).await.map(Response::Standings)
+            }
+            Request::Pins { session, request } => {
+                self.serve_pins(peer, applicant, session, *request).await.map(Response::Pins)
             }
             Request::SetLocks(request) => self.set_locks(peer, applicant, request).await.map(Response::InTheWay),
             Request::Folders(request) => self.serve_folders(peer, applicant, *request).await.map(Response::Folders),

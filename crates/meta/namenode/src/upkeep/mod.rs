@@ -4,6 +4,7 @@
 //! Each round does a bounded amount of work, and goes through the sequencer like any commit.
 
 mod eviction;
+mod file_pins;
 mod first_changes;
 mod overdrafts;
 mod pruning;
@@ -43,6 +44,8 @@ impl Coordinator {
             self.host.spawn(self.clone().review_overdrafts_forever()),
             self.host.spawn(self.clone().review_hoards_forever()),
             self.host.spawn(self.clone().expire_sessions_forever()),
+            self.host.spawn(self.clone().tell_watchers_forever()),
+            self.host.spawn(self.clone().release_orphaned_pins_forever()),
             self.host.spawn(self.clone().make_room_forever()),
             self.host.spawn(self.clone().record_lost_revocations_forever()),
         ]

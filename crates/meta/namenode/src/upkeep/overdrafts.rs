@@ -27,7 +27,8 @@ impl Coordinator {
                 let pin_of = |open: Arc<OpenTxn>| (open.user.name.clone(), open.snapshot.lock().pin.snapshot.clone());
                 let (store, open) =
                     (self.store.clone(), self.sessions.transactions().into_iter().map(pin_of).collect());
-                counted = self.host.blocking(move || hoarded_bytes(&store, open)).await;
+                let files = self.file_pins.clone();
+                counted = self.host.blocking(move || hoarded_bytes(&store, open, |it| files.keepers(it))).await;
                 count_due = self.host.now() + (self.host.now() - began) * PAUSE_PER_COUNT;
             }
             let mut hoards = BTreeMap::new();

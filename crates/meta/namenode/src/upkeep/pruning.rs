@@ -44,7 +44,7 @@ impl Coordinator {
                 first = self.prune_page(sweep).await?;
             }
 
-            sweeps.extend(freed.into_iter().map(Sweep::from));
+            sweeps.extend(freed.into_iter().chain(self.file_pins.take_freed()).map(Sweep::from));
             if sweeps.len() > SWEEPS_MAX {
                 let cursor = sweeps.drain(..).map(|sweep| sweep.cursor).min().expect("there are many");
                 sweeps.push_back(Sweep { cursor, through: new.through });
@@ -63,11 +63,13 @@ impl Coordinator {
     /// Returns what is left of the sweep.
     async fn prune_page(&self, Sweep { cursor, through }: Sweep) -> Result<Option<Sweep>, Deposed> {
         let (store, pins, limit) = (self.store.clone(), self.pins.clone(), self.config.upkeep_rows);
+        let file_pins = self.file_pins.clone();
         let find = move || {
             let found_at = store.applied();
             let mut page = store.superseded(Some((cursor.0, &cursor.1)), through, limit);
             let rest = page.get(limit - 1).map(|last| Sweep { cursor: (last.until, last.key.clone()), through });
             pins.retain_unseen(&mut page, |version| version.from..version.until, |version| &version.key[..]);
+            file_pins.retain_unseen(&mut page);
             ((!page.is_empty()).then(|| Garbage::new(found_at, page)), rest)
         };
         let (garbage, rest) = self.host.blocking(find).await;

@@ -134,7 +134,9 @@ impl Coordinator {
             return None;
         }
         let (store, (pins, narrow)) = (self.store.clone(), self.pins.all());
-        let sheddable = self.host.blocking(move || Sheddable::find(&store, pins, &narrow)).await;
+        let files = self.file_pins.clone();
+        let find = move || Sheddable::find(&store, pins, &narrow, |it| !files.keepers(it).is_empty());
+        let sheddable = self.host.blocking(find).await;
         let mut first = row_bytes.and_then(|bytes| sheddable.first_for_rows(bytes.max(GAIN_BYTES_MIN)));
         if first.is_none() && are_datanodes_short {
             first = self.first_for_datanodes(sheddable, &space).await;

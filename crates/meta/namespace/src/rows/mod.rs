@@ -10,6 +10,7 @@ pub(crate) mod extents;
 pub(crate) mod homes;
 pub(crate) mod key;
 pub(crate) mod latest;
+mod open_files;
 pub(crate) mod quotas;
 pub(crate) mod recent_writes;
 pub(crate) mod snapshot;

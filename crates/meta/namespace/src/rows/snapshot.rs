@@ -8,9 +8,9 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use pactfs_store::Store;
-use pactfs_types::Position;
 use pactfs_types::batch::RowValue;
 use pactfs_types::file_ranges::FileRanges;
+use pactfs_types::{InodeId, Position};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 
@@ -26,6 +26,8 @@ pub struct Snapshot {
     position: Position,
     /// The only files whose extents it has, if it is narrow.
     kept_files: Option<FileRanges>,
+    /// Whether it has no rows at all but those of that one file.
+    is_of_one_file: bool,
     path_rows: [OnceLock<Box<(Key, RowValue)>>; SLOTS],
 }
 
@@ -36,7 +38,23 @@ impl Snapshot {
     }
 
     pub fn keeping(store: Store, position: Position, kept_files: Option<FileRanges>) -> Arc<Self> {
-        Arc::new(Self { store, position, kept_files, path_rows: [const { OnceLock::new() }; SLOTS] })
+        Arc::new(Self {
+            store,
+            position,
+            kept_files,
+            is_of_one_file: false,
+            path_rows: [const { OnceLock::new() }; SLOTS],
+        })
+    }
+
+    /// What a file pin keeps: the rows whose [`Key::open_file`] is `file`. Only a handle reaches them.
+    pub fn of_file(store: Store, position: Position, file: InodeId) -> Arc<Self> {
+        let (kept_files, path_rows) = (Some(FileRanges::covering([file])), [const { OnceLock::new() }; SLOTS]);
+        Arc::new(Self { store, position, kept_files, is_of_one_file: true, path_rows })
+    }
+
+    pub(crate) fn is_of_one_file(&self) -> bool {
+        self.is_of_one_file
     }
 
     pub fn kept_files(&self) -> Option<&FileRanges> {

@@ -172,6 +172,11 @@ impl Sequencer {
         Some((position, batch))
     }
 
+    /// The inodes whose readers should hear of the batches up to `position`, of those that have not been [`Self::decided`].
+    pub fn changed_inodes(&self, position: Position) -> impl Iterator<Item = InodeId> {
+        self.draft.layers.iter().take_while(move |layer| layer.position <= position).flat_map(Overlay::changed_inodes)
+    }
+
     /// The store has applied every batch up to `position`.
     pub fn decided(&mut self, position: Position) {
         assert!(position < self.draft.position(), "batch {position} was decided before it was sealed");

@@ -7,7 +7,7 @@ use pactfs_types::open_files::is_handle;
 use pactfs_types::{Error, FsPath, InodeId, Result};
 use smallvec::smallvec;
 
-use crate::rows::DirEntry;
+use crate::rows::{DirEntry, Inode};
 use crate::transaction::Transaction;
 use crate::transaction::census::Census;
 use crate::transaction::holds::{HeldFile, HeldFolder};
@@ -86,7 +86,11 @@ impl Transaction {
     }
 
     fn nameless<'p>(&mut self, path: &'p FsPath, entry: DirEntry) -> Result<Resolved<'p>> {
-        let folder = self.read_folder(InodeId::ROOT)?;
+        // The top folder only stands in for the folder that such a place lacks, and a file pin does not keep its row.
+        let folder = match self.snapshot.is_of_one_file() {
+            true => self.snapshot.newest().get(&Inode::key(InodeId::ROOT)).ok_or_else(|| self.snapshot_lost())?,
+            false => self.read_folder(InodeId::ROOT)?,
+        };
         Ok(Resolved {
             path,
             ancestors: smallvec![InodeId::ROOT],

@@ -235,7 +235,7 @@ fn a_jobs_pin_counts_against_its_user_only_for_the_files_that_it_keeps() {
     run(&mut script, Op::PinInput { name: "job".into(), user: "bob".into() });
     script.play("now/ann snapshot hers \n now/bob rm /input; rm /other");
     rounds_of_upkeep(&mut script, 100);
-    let hoard = |script: &Script| hoarded_bytes(&script.fs.store, Vec::new())["bob"];
+    let hoard = |script: &Script| hoarded_bytes(&script.fs.store, Vec::new(), |_| Default::default())["bob"];
     assert_eq!(hoard(&script), 7);
     run(&mut script, Op::NarrowPin { name: "job".into(), files: FileRanges::covering([input]) });
     assert_eq!(hoard(&script), 2);

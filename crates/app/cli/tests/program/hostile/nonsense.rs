@@ -5,6 +5,7 @@ use pactfs_job_api::protocol::{self as jobs, Scheduling};
 use pactfs_types::block_manager::Report;
 use pactfs_types::coordinator::Renewal;
 use pactfs_types::datanode::ReadPermit;
+use pactfs_types::file_pins::PinRequest;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -19,6 +20,14 @@ async fn the_coordinator_takes_any_request_from_a_user() {
             let mut request: Request = fuzzer.invent();
             match &mut request {
                 Request::AwaitReign { wait_ms, .. } => *wait_ms = 0,
+                Request::Pins { session: id, request } => {
+                    *id = session;
+                    if let PinRequest::AwaitChanges { wait_ms, .. } | PinRequest::AwaitRecalls { wait_ms } =
+                        &mut **request
+                    {
+                        *wait_ms = 0;
+                    }
+                }
                 Request::Renew(Renewal { session: id, .. })
                 | Request::Execute(Execute { txn: TxnId { session: id, .. }, .. })
                 | Request::Allocate { txn: TxnId { session: id, .. }, .. }

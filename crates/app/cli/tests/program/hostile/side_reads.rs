@@ -1,7 +1,7 @@
 //! What a member that is not the coordinator will say about a snapshot, and to whom.
 
 use pactfs_types::ErrorKind;
-use pactfs_types::coordinator::SideRead;
+use pactfs_types::coordinator::{ReadGrant, SideRead};
 use pactfs_types::op::{Answer, Located};
 
 use super::*;
@@ -18,7 +18,7 @@ impl Peer<'_> {
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
         (
             SideRead {
-                grant: Some(grant),
+                grant: ReadGrant::Transaction(grant),
                 ticket: located.blocks[0].tickets[0].clone(),
                 path,
                 offset,
@@ -69,7 +69,8 @@ async fn it_tells_only_what_the_snapshot_proves_and_only_while_the_transaction_i
         assert!(matches!(answer, Ok(Response::Located(None))), "{file} at {offset}: {answer:?}");
     }
 
-    eve.ask(Request::Abort { txn: later.grant.as_ref().unwrap().claim.txn }).await.unwrap();
+    let ReadGrant::Transaction(grant) = &later.grant else { unreachable!() };
+    eve.ask(Request::Abort { txn: grant.claim.txn }).await.unwrap();
     eve.side_read_until(&later, Option::is_none).await;
 }
 
@@ -96,7 +97,10 @@ async fn it_takes_no_forged_or_stolen_grant_or_ticket() {
         |read, admins| *read = admins,
         |read, admins| read.grant = admins.grant,
         |read, admins| read.ticket = admins.ticket,
-        |read, _| read.grant.as_mut().unwrap().claim.snapshot.0 -= 1,
+        |read, _| match &mut read.grant {
+            ReadGrant::Transaction(grant) => grant.claim.snapshot.0 -= 1,
+            ReadGrant::File(_) | ReadGrant::Job => unreachable!(),
+        },
         |read, _| read.ticket.claim.validity.issued_ms += 1,
     ];
     for forge in forgeries {

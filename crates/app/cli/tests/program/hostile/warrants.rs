@@ -4,6 +4,7 @@ use pactfs_job_api::Resources;
 use pactfs_job_api::job::{JobId, Term};
 use pactfs_job_api::protocol::{self as jobs, Enrol, EnrolId, Order};
 use pactfs_types::ErrorKind;
+use pactfs_types::coordinator::ReadGrant;
 use pactfs_types::coordinator::SideRead;
 use pactfs_types::coordinator::{Held, Outcome, Renewal};
 use pactfs_types::delegation::{Delegation, JobSecret, Warrant};
@@ -113,12 +114,18 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     let Ok(Response::Executed(Executed::Open { grant, mut results, .. })) = answer else { panic!("{answer:?}") };
     let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
     let (ticket, shown) = (located.blocks[0].tickets[0].clone(), Some(warrant.clone()));
-    let read =
-        SideRead { grant: Some(grant.clone()), ticket, path: path("/ada"), offset: 0, length: 4, warrant: shown };
+    let read = SideRead {
+        grant: ReadGrant::Transaction(grant.clone()),
+        ticket,
+        path: path("/ada"),
+        offset: 0,
+        length: 4,
+        warrant: shown,
+    };
     let side_read = async || thief.ask(Request::SideRead(Box::new(read.clone()))).await;
     assert!(matches!(side_read().await, Ok(Response::Located(Some(_)))));
     let read_pinned = async |file| {
-        let read = SideRead { grant: None, path: path(file), ..read.clone() };
+        let read = SideRead { grant: ReadGrant::Job, path: path(file), ..read.clone() };
         matches!(thief.ask(Request::SideRead(Box::new(read))).await, Ok(Response::Located(Some(_))))
     };
     assert!(read_pinned("/ada").await && !read_pinned("/bob").await);

@@ -80,3 +80,19 @@ fn a_copy_shares_blocks_under_a_lock_and_is_refused_once_that_is_lost() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "[100000, 100000] True\n['EIO', 'EIO']\n0\n");
 }
+
+#[test]
+fn a_copy_that_preserves_the_mode_opens_the_file_to_no_other_group() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.sh("pactfs user add dora --group our-lab --group our-patients --out dora.toml");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", "dora.toml"]);
+    cluster.sh("export PACTFS_CLUSTER=dora.toml; echo secret | pactfs put - /f; pactfs chown :our-patients /f; pactfs chmod 640 /f");
+    cluster.sh(
+        "cp -p mount/f mount/everyday; pactfs run --cluster dora.toml --mount -- sh -c 'cd $PACTFS_MOUNT; cp -p f txn'",
+    );
+    cluster.add_user("eve", "our-lab");
+    for copy in ["everyday", "txn"] {
+        assert!(cluster.try_sh(&format!("pactfs cat --cluster eve.toml /{copy}")).stderr.contains("eve is refused"));
+    }
+    assert_eq!(cluster.json("stat /everyday")["group"], "our-patients");
+}

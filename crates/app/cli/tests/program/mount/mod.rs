@@ -10,6 +10,7 @@ mod everyday;
 mod faults;
 mod folder_leases;
 mod growth;
+mod idle_files;
 mod late_answers;
 mod late_mappings;
 mod locks;

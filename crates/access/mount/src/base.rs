@@ -1,0 +1,100 @@
+//! A node's base: where one version of a file can be read, whatever becomes of the file.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use pactfs_client::{FilePin, PinnedVersion};
+use pactfs_types::FsPath;
+use pactfs_types::op::{Answer, Stat, Step, held_version_path};
+
+use crate::fault::{FuseError, Result};
+use crate::read_ahead::ReadSource;
+use crate::stats::{last_stat, stat_op};
+use crate::tenants::{Grip, Tenant};
+use crate::tree::Tree;
+
+pub struct Base {
+    pub tenant: Arc<Tenant>,
+    /// A transaction needs none, since its snapshot keeps the version. Nor does a new file, which has no bytes to keep.
+    pin: Option<Arc<FilePin>>,
+    pub path: FsPath,
+    pub stat: Stat,
+    /// Whether its pin is of a later version, which only has more bytes.
+    is_behind_pin: bool,
+    /// Whether the file has been seen with other bytes, so that no later version can continue this one.
+    pub is_rewritten: AtomicBool,
+}
+
+impl Base {
+    fn new(tenant: &Arc<Tenant>, pin: Option<Arc<FilePin>>, path: FsPath, stat: Stat) -> Self {
+        Self { tenant: tenant.clone(), pin, path, stat, is_behind_pin: false, is_rewritten: AtomicBool::new(false) }
+    }
+
+    pub fn pinned(tenant: &Arc<Tenant>, PinnedVersion { pin, handle, stat }: PinnedVersion) -> Self {
+        Self::new(tenant, Some(Arc::new(pin)), handle, stat)
+    }
+
+    /// The same version, by another of its tenant's handles.
+    pub fn by_handle(&self, path: FsPath) -> Self {
+        Self { is_behind_pin: self.is_behind_pin, ..Self::new(&self.tenant, self.pin.clone(), path, self.stat.clone()) }
+    }
+
+    /// Whether it was the newest version when we last heard, and we will be told when the file next changes.
+    pub fn is_watched(&self) -> bool {
+        !self.is_behind_pin && self.pin.as_ref().is_some_and(|pin| pin.is_watching())
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.pin.is_some()
+    }
+
+    pub async fn is_lost(&self) -> bool {
+        if let Some(pin) = &self.pin { pin.is_lost().await } else { false }
+    }
+
+    /// Runs a step that only reads attributes or opens, on this version.
+    pub async fn run(&self, step: Step) -> pactfs_types::Result<Vec<Answer>> {
+        if let Some(pin) = &self.pin { pin.run(step).await } else { self.tenant.files.run(step).await }
+    }
+
+    /// `None` unless this has all the bytes of `older`.
+    pub fn in_place_of(self, older: &Self) -> Option<Arc<Self>> {
+        let is_same = self.stat.file_version() == older.stat.file_version();
+        let has_all = is_same || self.stat.continues(&older.stat);
+        has_all.then(|| Arc::new(Self { stat: older.stat.clone(), is_behind_pin: !is_same, ..self }))
+    }
+}
+
+impl ReadSource for Base {
+    fn size(&self) -> u64 {
+        self.stat.size
+    }
+
+    async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
+        match &self.pin {
+            Some(pin) => pin.read(&self.path, range.start..range.end.min(self.stat.size)).await,
+            None => self.tenant.files.read_range(&self.path, range.start, range.end - range.start).await,
+        }
+    }
+}
+
+impl Tree {
+    /// For a transaction, or for a file that has just been made.
+    pub fn unpinned_base(&self, grip: &Grip, stat: Stat) -> Base {
+        let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
+        Base::new(&grip.tenant, None, path, stat)
+    }
+
+    /// The file's newest version.
+    pub async fn pin(&self, grip: &Grip) -> Result<Base> {
+        let files = &grip.tenant.files;
+        if self.is_transaction {
+            let answers = files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?;
+            return Ok(self.unpinned_base(grip, last_stat(answers)?));
+        }
+        let mut pinned = files.pin_newest(vec![grip.path.clone()], &self.changed_files).await?;
+        Ok(Base::pinned(&grip.tenant, pinned.pop().ok_or(FuseError::IO)?.map_err(FuseError::of_known_file)?))
+    }
+}
