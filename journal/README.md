@@ -221,6 +221,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | merging: [types and store](merge-lower.md), [namenode](merge-namenode.md), [client](merge-client.md), [jobs](merge-jobs.md), [the program](merge-cli.md) | What was taken from which line, and what tests each hazard? |
 | [up-to-date-by-version](up-to-date-by-version.md) | Why is a job judged by versions, and what can pactfs no longer tell? |
 | [answers-of-a-proxy](answers-of-a-proxy.md) | How does a backup know that an answer is its target's own, and what mode does a file with an ACL get? |
+| [caches-only-read](caches-only-read.md) | Why can nothing be written through fsspec's caches? |
 | [untidy-input](untidy-input.md) | Which lists, reads and `batch` lines are read as they were meant, and which are refused? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

@@ -76,7 +76,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-open-files-append-empties-file](cache-open-files-append-empties-file.md) | An append by `open_files` through a cache replaced the file |
 | [cache-open-files-saves-part-through-a-wrapper](cache-open-files-saves-part-through-a-wrapper.md) | Through a wrapper, a cache saved part of `open_files` |
 | [cache-over-a-cache-keeps-an-aborted-write](cache-over-a-cache-keeps-an-aborted-write.md) | A cache above a cache kept an aborted write |
-| [cache-over-dirfs-refuses-its-first-write](cache-over-dirfs-refuses-its-first-write.md) | A cache that is given a ready `DirFileSystem` refuses its first write (open) |
+| [cache-over-dirfs-refuses-its-first-write](cache-over-dirfs-refuses-its-first-write.md) | A cache that is given a ready `DirFileSystem` refuses its first write |
 | [cache-refetch-fails-only-writer](cache-refetch-fails-only-writer.md) | A reader's download failed the only writer of a cached file |
 | [cache-shared-by-processes-loses-appends](cache-shared-by-processes-loses-appends.md) | Processes that shared a cache lost appends |
 | [cache-skips-a-subclass-of-pactfilesystem](cache-skips-a-subclass-of-pactfilesystem.md) | A cache skipped the methods of a subclass of `PactFileSystem` |
@@ -85,24 +85,24 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-takes-an-error-for-a-missing-file](cache-takes-an-error-for-a-missing-file.md) | A cache's `exists` took an error for a missing file |
 | [cache-transaction-commits-a-replaced-draft-empty](cache-transaction-commits-a-replaced-draft-empty.md) | A cache's transaction committed a replaced draft empty |
 | [cache-transaction-create-misses-an-existing-file](cache-transaction-create-misses-an-existing-file.md) | In a cache's transaction, `create` missed a stored file |
-| [cache-transaction-is-refused-over-a-wrapper](cache-transaction-is-refused-over-a-wrapper.md) | `simplecache`'s transaction refuses writes through a subclass or a wrapper (open) |
+| [cache-transaction-is-refused-over-a-wrapper](cache-transaction-is-refused-over-a-wrapper.md) | `simplecache`'s transaction refuses writes through a subclass or a wrapper |
 | [cache-transaction-keeps-the-earlier-write-by-a-hard-link](cache-transaction-keeps-the-earlier-write-by-a-hard-link.md) | A cache's transaction kept the earlier write by a hard link |
-| [cache-transaction-lists-a-link-to-a-new-file-as-dangling](cache-transaction-lists-a-link-to-a-new-file-as-dangling.md) | A cache's transaction lists a link to its new file as dangling (open) |
+| [cache-transaction-lists-a-link-to-a-new-file-as-dangling](cache-transaction-lists-a-link-to-a-new-file-as-dangling.md) | A cache's transaction lists a link to its new file as dangling |
 | [cache-transaction-lists-a-links-old-size](cache-transaction-lists-a-links-old-size.md) | A cache's transaction listed a link's old size |
 | [cache-transaction-reads-old-bytes-beside-a-rewrite](cache-transaction-reads-old-bytes-beside-a-rewrite.md) | A cache's transaction read the stored bytes beside a rewrite |
 | [cache-transaction-refuses-open-files](cache-transaction-refuses-open-files.md) | `simplecache`'s transaction refused `open_files` and a file's `commit` |
 | [cache-transaction-saves-half-a-file](cache-transaction-saves-half-a-file.md) | `simplecache`'s transaction saved half a file |
-| [cache-transaction-that-failed-commits-its-rest](cache-transaction-that-failed-commits-its-rest.md) | The rest of a cache's block commits after a nested one is refused (open) |
-| [cache-transaction-that-failed-lets-its-threads-commit](cache-transaction-that-failed-lets-its-threads-commit.md) | Threads commit outside a cache's failed transaction (open) |
-| [cache-write-outlives-an-aborted-spec-transaction](cache-write-outlives-an-aborted-spec-transaction.md) | A cache's transaction commits a write of an aborted `spec.transaction` within it (open) |
+| [cache-transaction-that-failed-commits-its-rest](cache-transaction-that-failed-commits-its-rest.md) | The rest of a cache's block commits after a nested one is refused |
+| [cache-transaction-that-failed-lets-its-threads-commit](cache-transaction-that-failed-lets-its-threads-commit.md) | Threads commit outside a cache's failed transaction |
+| [cache-write-outlives-an-aborted-spec-transaction](cache-write-outlives-an-aborted-spec-transaction.md) | A cache's transaction commits a write of an aborted `spec.transaction` within it |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
-| [caches-aborted-transaction-keeps-changes-over-a-wrapper](caches-aborted-transaction-keeps-changes-over-a-wrapper.md) | A cache's aborted transaction keeps changes that went through a wrapper (open) |
-| [caches-closed-file-is-archived-as-a-link](caches-closed-file-is-archived-as-a-link.md) | A cached file's earlier local name is archived as a link (open) |
+| [caches-aborted-transaction-keeps-changes-over-a-wrapper](caches-aborted-transaction-keeps-changes-over-a-wrapper.md) | A cache's aborted transaction keeps changes that went through a wrapper |
+| [caches-closed-file-is-archived-as-a-link](caches-closed-file-is-archived-as-a-link.md) | A cached file's earlier local name is archived as a link |
 | [caches-commit-removes-the-local-file](caches-commit-removes-the-local-file.md) | A cached file's local name was gone after its upload |
 | [caches-info-drops-an-exclusive-create](caches-info-drops-an-exclusive-create.md) | `info` in `simplecache`'s transaction dropped an exclusive create |
-| [caches-local-name-dangles-after-a-later-write](caches-local-name-dangles-after-a-later-write.md) | A cached file's local name goes when its path is written in a transaction (open) |
+| [caches-local-name-dangles-after-a-later-write](caches-local-name-dangles-after-a-later-write.md) | A cached file's local name goes when its path is written in a transaction |
 | [caches-read-text-misses-its-own-writes](caches-read-text-misses-its-own-writes.md) | Some reads in `simplecache`'s transaction missed its own writes |
 | [caches-second-close-hides-a-failure](caches-second-close-hides-a-failure.md) | A second `close` of a cache's file returned though the first had failed |
 | [caches-transaction-keeps-the-earlier-writer](caches-transaction-keeps-the-earlier-writer.md) | In `simplecache`'s transaction the writer that closed last could lose |
@@ -119,7 +119,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [chains-own-chmod-makes-it-stale-at-once](chains-own-chmod-makes-it-stale-at-once.md) | A chain's own `chmod` made it stale at once |
 | [changed-block-size-drops-records](changed-block-size-drops-records.md) | A job lost or repeated records if the block size changed while it ran |
 | [checked-cache-above-keeps-an-aborted-write](checked-cache-above-keeps-an-aborted-write.md) | A checked cache above a cache kept an aborted write |
-| [checked-cache-unpacks-an-inner-caches-old-copy](checked-cache-unpacks-an-inner-caches-old-copy.md) | A checked cache decompresses the old copy of a cache beneath it (open) |
+| [checked-cache-unpacks-an-inner-caches-old-copy](checked-cache-unpacks-an-inner-caches-old-copy.md) | A checked cache decompresses the old copy of a cache beneath it |
 | [checked-filecache-keeps-old-bytes](checked-filecache-keeps-old-bytes.md) | A checked `filecache` kept old bytes under a new key |
 | [checked-link-count-is-not-validated](checked-link-count-is-not-validated.md) | Two transactions that each counted two links removed both |
 | [checked-version-is-not-validated](checked-version-is-not-validated.md) | Two transactions that checked a file's version both committed |
@@ -562,7 +562,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
-| [nested-block-ends-a-wrappers-transaction](nested-block-ends-a-wrappers-transaction.md) | A nested block ends the transaction of `filecache` or `DirFileSystem` (open) |
+| [nested-block-ends-a-wrappers-transaction](nested-block-ends-a-wrappers-transaction.md) | A nested block ends the transaction of `filecache` or `DirFileSystem` |
 | [nested-sbatch-drops-a-chosen-export-env](nested-sbatch-drops-a-chosen-export-env.md) | `sbatch` within a job dropped a `SLURM_EXPORT_ENV` that its user had set |
 | [nested-sbatch-of-an-old-script-gets-the-outer-export](nested-sbatch-of-an-old-script-gets-the-outer-export.md) | Within a script of 0.6.0's, `sbatch` passed on the outer job's `--export` |
 | [new-coordinator-lends-the-reserve](new-coordinator-lends-the-reserve.md) | A new coordinator let writes use the reserve |

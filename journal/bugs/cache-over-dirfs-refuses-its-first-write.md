@@ -1,4 +1,4 @@
-# A cache that is given a ready `DirFileSystem` refuses its first write (open)
+# A cache that is given a ready `DirFileSystem` refuses its first write
 
 **Showed.** `filesystem("simplecache", fs=DirFileSystem(...))` refuses its first write with `Invalid`, or with `ValueError` in its transaction. Later writes work. 0.6.0 refuses them all.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried. A `DirFileSystem` does call pactfs as it is made, so it could be given a subclass whose `protocol` meets the cache.
 
-**Test.** `test_a_cache_that_is_given_a_ready_wrapper_takes_its_first_write`, which is expected to fail.
+**Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
+
+**Test.** `integrations/python/tests/test_wrappers.py`.
 
 **Found by.** An independent test of [the caches' new writers](../python-caches.md).

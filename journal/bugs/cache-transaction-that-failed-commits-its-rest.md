@@ -1,4 +1,4 @@
-# The rest of a cache's block commits after a nested one is refused (open)
+# The rest of a cache's block commits after a nested one is refused
 
 **Showed.** If the refusal is caught, the outer block's earlier files are dropped and its later ones commit one by one. So it is in 0.6.0.
 
@@ -9,6 +9,8 @@
 **Tried and undone.** `2d0a52a1` left a block's transaction open at the refusal, and had one from `start_transaction` refuse changes until it was ended.
 An independent test then showed that a helper's `finally: end_transaction()` committed the outer block's half, that an abort by the old handle left all writes refused, and that two nested blocks still lifted the refusal.
 
-**Test.** `test_the_rest_of_a_caches_block_is_refused_after_a_nested_one`, which is expected to fail.
+**Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
+
+**Test.** `integrations/python/tests/test_wrappers.py`.
 
 **Found by.** An independent test of [the caches' new writers](../python-caches.md).

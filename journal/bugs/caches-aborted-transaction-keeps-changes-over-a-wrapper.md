@@ -1,4 +1,4 @@
-# A cache's aborted transaction keeps changes that went through a wrapper (open)
+# A cache's aborted transaction keeps changes that went through a wrapper
 
 **Showed.** Over another cache or a wrapper, `rm`, `mv`, `put`, `touch` and `write_bytes` in a cache's transaction took effect at once, and outlived its abort. They should raise `Invalid`.
 
@@ -11,6 +11,8 @@ Intercepting the calls in our subclass of the cache would be more exact, but wou
 
 **Cost.** While such a cache's transaction is open, a change that is made straight on the pactfs object beneath it raises too, as it does with no wrapper between.
 
-**Test.** `test_nor_does_that_of_a_cache_over_other_layers` and the next, in `test_wrappers.py`. `test_the_aborted_transaction_of_a_cache_that_nothing_lists_removes_nothing` is expected to fail.
+**Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
+
+**Test.** `integrations/python/tests/test_wrappers.py`.
 
 **Found by.** An independent test of the last mends of 0.7.0.

@@ -1,4 +1,4 @@
-# A cached file's local name goes when its path is written in a transaction (open)
+# A cached file's local name goes when its path is written in a transaction
 
 **Showed.** A closed file's `name` stopped existing once that path was written in `spec.transaction`.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried.
 
-**Test.** An expected failure in `integrations/python/tests/test_open_bugs.py`.
+**Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
+
+**Test.** `integrations/python/tests/test_wrappers.py`.
 
 **Found by.** An independent test of the last mends of 0.7.0.

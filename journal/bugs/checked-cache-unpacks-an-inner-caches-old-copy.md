@@ -1,4 +1,4 @@
-# A checked cache decompresses the old copy of a cache beneath it (open)
+# A checked cache decompresses the old copy of a cache beneath it
 
 **Showed.** A checked `filecache` with `compression`, over another cache, gives old bytes. So it is in 0.6.0.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried.
 
-**Test.** `test_a_checked_cache_that_decompresses_gives_no_old_copy_of_a_cache_beneath`, which is expected to fail.
+**Ended in 0.8.0.** A cache over another cache [is refused](../caches-only-read.md).
+
+**Test.** `test_a_cache_over_another_is_refused`.
 
 **Found by.** An independent test of [the caches' new writers](../python-caches.md).

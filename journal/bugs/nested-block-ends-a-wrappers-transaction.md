@@ -1,4 +1,4 @@
-# A nested block ends the transaction of `filecache` or `DirFileSystem` (open)
+# A nested block ends the transaction of `filecache` or `DirFileSystem`
 
 **Showed.** After an inner `with wrapper.transaction`, the outer block's `rm` took effect at once, and outlived its abort.
 
@@ -8,6 +8,8 @@
 
 **Still open** for a wrapper that is given another ready wrapper, if its block begins before its first call on us, since it then has fsspec's own transaction. So has `blockcache`, which cannot read from pactfs at all. A block within a `start_transaction` takes that over, and ends it.
 
-**Test.** `test_a_wrappers_block_still_refuses_changes`, in `test_nesting.py`. `test_the_failed_block_of_a_cache_that_has_yet_to_call_pactfs_removes_nothing_after_a_nested_one` is expected to fail.
+**Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
+
+**Test.** `integrations/python/tests/test_wrappers.py`.
 
 **Found by.** An independent test of the Python package's fixes.

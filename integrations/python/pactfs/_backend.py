@@ -34,7 +34,7 @@ class Backend(AbstractFileSystem):
     """As in object stores, writing a file makes its missing folders. A subclass says which `Files` a call is for."""
 
     # pyarrow finds us only by the second, so that one must mean the same everywhere else.
-    protocol = _wrappers.Protocols("pactfs", "fsspec+pactfs")
+    protocol = _wrappers.Protocol(("pactfs", "fsspec+pactfs"))
     root_marker = "/"
 
     @property
@@ -48,7 +48,7 @@ class Backend(AbstractFileSystem):
 
     @property
     def _files_to_change(self) -> Files:
-        _wrappers.check_none_has_transaction(self)
+        _wrappers.check_may_change()
         return self._files_for_this_work
 
     def _check_may_leave(self) -> None:
@@ -66,7 +66,7 @@ class Backend(AbstractFileSystem):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """`pactfs://a/b` and `pactfs:///a/b` are both `/a/b`."""
-        _wrappers.adopt_calling_caches()
+        _wrappers.restrict_callers()
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
         return "/" + re.sub(r"^(fsspec\+)?pactfs://", "", stringify_path(path)).strip("/")
@@ -236,8 +236,7 @@ class Backend(AbstractFileSystem):
         if not exist_ok:
             return self.mkdir(path)
         try:
-            # fsspec makes a file's folders as it opens it, even within a cache's transaction that defers the file.
-            self._files_for_this_work.mkdir(self._strip_protocol(path), parents=True)
+            self._files_to_change.mkdir(self._strip_protocol(path), parents=True)
         except errors.OutcomeUnknown:
             # Libraries do this before they write a file, and its outcome must not pass for the file's.
             message = f"contact was lost while making the folder {path}, which may now exist; repeat the call"
@@ -396,8 +395,6 @@ class Backend(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """fsspec's own makes an empty folder of a local one that it cannot list, or that a link leads to."""
-        _wrappers.adopt_calling_caches()
-        _layers.check_is_no_caches_upload()
         sources, targets = places(Local(), lpath, self, rpath, recursive, maxdepth)
         if recursive and not isinstance(rpath, list):
             found = set(sources)

@@ -9,19 +9,12 @@ import contextlib
 import os
 import threading
 import uuid
-from collections import deque
 from collections.abc import Callable, Iterable
 
 import fsspec
 from fsspec.core import OpenFile, open_files
-from fsspec.implementations.cached import (
-    CachingFileSystem,
-    LocalTempFile,
-    WholeFileCacheFileSystem,
-    WriteCachedTransaction,
-)
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.implementations.zip import ZipFileSystem
-from fsspec.transaction import Transaction
 
 from . import _callers, errors
 
@@ -42,13 +35,13 @@ def check_will_be_closed(path: str) -> None:
     raise errors._of("invalid", f"fsspec would not close {path}, so it would not be saved; {advice}")
 
 
-def check_may_cache(path: str, is_joined: bool, exempt: object = None) -> None:
+def check_may_cache(path: str, is_joined: bool) -> None:
     """For a read in a transaction. Raises if a cache could give these bytes after that has failed."""
     for frame in _callers.frames():
         if frame.f_globals.get("__name__") != CachingFileSystem.__module__:
             continue
         cache = frame.f_locals.get("self")
-        if isinstance(cache, CachingFileSystem) and not cache.check_files and cache is not exempt:
+        if isinstance(cache, CachingFileSystem) and not cache.check_files:
             # A joined transaction outlasts the process, and so outlasts a temporary cache.
             if not (is_joined and cache.storage_options.get("cache_storage", "TMP") == "TMP"):
                 advice = "read it with no cache, or through filecache with check_files=True"
@@ -75,29 +68,3 @@ def key_for_cache(path: str, version: Callable[[str], str]) -> str:
         with contextlib.suppress(FileNotFoundError):
             os.remove(call.f_locals["fn"])
     return version(path)
-
-
-def check_is_no_caches_upload() -> None:
-    """A cache that was met too late has written to the copy that all its users share."""
-    if call := _callers.call_of(LocalTempFile.commit):
-        copies = [copy := call.f_locals["self"]]
-        if listed := copy.fs._transaction:
-            # Its abort would fail to remove this copy again, and older versions then leave it open.
-            listed.files = deque(each for each in listed.files if each.fn != copy.fn)
-    elif call := _callers.call_of(WholeFileCacheFileSystem.commit_many):
-        copies = list(call.f_locals["open_files"])
-    elif _callers.call_of(WriteCachedTransaction.complete):
-        copies = []
-    else:
-        return
-    if ending := _callers.call_of(WriteCachedTransaction.complete) or _callers.call_of(Transaction.complete):
-        transaction = ending.f_locals["self"]
-        # It ends here. Older versions leave it open if the upload fails, and later writes would be swallowed or refused.
-        transaction.fs._intrans, transaction.fs._transaction = False, None
-        copies.extend(transaction.files)
-    for copy in copies:
-        with contextlib.suppress(FileNotFoundError):
-            os.remove(copy.fn)
-    if copies:
-        why = "other users of this cache may have changed its local copy"
-        raise errors._of("invalid", f"{copies[0].path} is not saved, since {why}; write it again")

@@ -66,11 +66,6 @@ def note_unsaved(key: int, message: str) -> None:
     _native.note_unsaved(key, message)
 
 
-def note_unended(transaction: object) -> None:
-    """Its writes have returned, so a process that leaves it open must not exit 0."""
-    note_unsaved(id(transaction), "an fsspec transaction was never ended, so nothing since its start is saved")
-
-
 def note_ended(key: int, is_lost: bool) -> None:
     if message := _native.note_ended(key, is_lost):
         _tell_parent(message)

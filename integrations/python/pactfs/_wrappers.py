@@ -1,108 +1,161 @@
-"""fsspec's filesystems that wrap ours: its caches, and `DirFileSystem`.
+"""fsspec's filesystems that wrap ours. A cache only reads, and no wrapper may begin a transaction of its own.
 
-A cache is met as it makes its first call on us, which is usually as it is made. `_caches` then takes over its writing.
+A cache's writers share one local file with each other and with its readers, and upload it whatever has happened. A
+wrapper's transaction only sets a flag on the wrapper, and can undo nothing. So both are refused.
 
-A wrapper's `transaction` sets a flag on the wrapper and tells us nothing, so a change within it is refused.
+A wrapper calls the filesystem beneath it as it is made. We find it on the stack then, and make it an instance of a
+subclass that refuses. Wrappers of other filesystems are left alone.
 """
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import itertools
-import weakref
+import os
 from collections.abc import Iterable, Iterator
 from types import FrameType
-from typing import Any
+from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, WriteCachedTransaction
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.spec import make_instance
 from fsspec.transaction import Transaction
 
-from . import _callers, _nesting, errors
+from . import _callers, _parquet, errors
 
-# A cache is no further up the stack than this from its first call on us, even through other wrappers.
+# A wrapper is no further up the stack than this from its first call on us, even through other wrappers.
 _FRAMES_MAX = 12
-_caches: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+# fsspec's methods that change a filesystem, with their aliases. A cache would hand most of them straight to us.
+_CHANGES = frozenset(
+    "copy cp cp_file delete makedir makedirs mkdir mkdirs move mv pipe pipe_file put put_file rename rm _rm rm_file "
+    "rmdir touch upload write_bytes write_text".split()
+)
 
 
-class Protocols:
+class Protocol:
     """A filesystem's `protocol`. That is all that a cache asks of a filesystem that it is given."""
 
-    def __init__(self, *names: str) -> None:
+    def __init__(self, names: Any) -> None:
         self._names = names
 
-    def __get__(self, filesystem: object, _: object = None) -> tuple[str, ...]:
-        if filesystem is not None:
-            adopt_calling_caches()
+    def __get__(self, *_: object) -> Any:
+        restrict_callers()
         return self._names
 
 
-def adopt_calling_caches() -> None:
-    for cache in _calling(itertools.islice(_callers.frames(), _FRAMES_MAX)):
-        if isinstance(cache, CachingFileSystem) and id(cache) not in _caches and "_mapper" in _own(cache):
-            # That module is built on `Backend`, which calls this.
-            from ._caches import adopt
-
-            adopt(cache)
-            _caches[id(cache)] = cache
-        elif isinstance(cache, DirFileSystem) and cache.transaction_type is Transaction:
-            cache.transaction_type = _nesting.WrappersTransaction
-
-
-def check_none_has_transaction(filesystem: object) -> None:
-    """A cache hands out most of our methods as its own, so their calls cannot be told from those made on us."""
-    met = (cache for reference in _caches.valuerefs() if (cache := reference()) is not None)
-    # One that we have not met has fsspec's own transaction, which uploads its files before it ends.
-    others = () if _callers.call_of(WriteCachedTransaction.complete) else _kept_by_fsspec(CachingFileSystem)
-    caches = itertools.chain(met, others)
-    above = (cache for cache in caches if cache._intrans and _is_on(cache, filesystem))
-    for wrapper in itertools.chain(above, _calling(_callers.frames())):
-        if wrapper._intrans:
-            raise could_not_undo(type(wrapper).__name__)
+def restrict_callers() -> None:
+    is_over_a_cache = False
+    for wrapper in _wrappers_in(itertools.islice(_callers.frames(), _FRAMES_MAX)):
+        is_cache = isinstance(wrapper, CachingFileSystem)
+        if is_cache and is_over_a_cache:
+            raise errors._of("invalid", "a cache over another cache could give that one's old copies; use only one")
+        if not is_cache and not isinstance(wrapper, DirFileSystem):
+            is_over_a_cache = False
+            continue
+        is_over_a_cache |= is_cache
+        if not isinstance(wrapper, _Restricted):
+            wrapper.__class__ = _restricted_subclass(wrapper.__class__)
 
 
-def could_not_undo(wrapper: str) -> BaseException:
-    return errors._of(
-        "invalid",
-        f"the transaction of a {wrapper} could not undo this change, so it is not made; "
-        "use the transaction of the pactfs filesystem beneath it, as in `with wrapper.fs.transaction`",
-    )
-
-
-def _kept_by_fsspec(kind: Any) -> Iterator[Any]:
-    """A cache that was given a ready wrapper has made no call on us, but is among the instances that fsspec reuses."""
-    yield from list(kind._cache.values())
-    for subclass in kind.__subclasses__():
-        yield from _kept_by_fsspec(subclass)
-
-
-def _is_on(cache: Any, filesystem: object) -> bool:
-    """Through any number of wrappers, whatever each calls the filesystem that it holds."""
-    beneath = _own(cache).get("fs")
-    # In `simplecache`'s transaction an overlay lies between them. One that is further down refuses for itself.
-    layers, seen = [beneath, _own(beneath).get("base")] if beneath is not None else [], set()
-    while layers:
-        layer = layers.pop()
-        if layer is filesystem:
-            return True
-        if _is_wrapper(layer) and id(layer) not in seen:
-            seen.add(id(layer))
-            layers.extend(_own(layer).values())
-    return False
-
-
-def _is_wrapper(layer: object) -> bool:
-    kind = type(layer)
-    return issubclass(kind, AbstractFileSystem) and not hasattr(kind, "_files_to_change")
-
-
-def _calling(frames: Iterable[FrameType]) -> Iterator[Any]:
+def check_may_change() -> None:
+    """For the wrappers that we could not restrict beforehand, as when one of the program's own lies between."""
+    frames = list(_callers.frames())
     for frame in frames:
-        if frame.f_globals.get("__package__") == "fsspec.implementations":
-            if isinstance(wrapper := frame.f_locals.get("self"), AbstractFileSystem):
-                yield wrapper
+        if frame.f_globals.get("__name__") == CachingFileSystem.__module__:
+            restrict_callers()
+            _remove_local_copies(frames)
+            _refuse_write()
+    if any(wrapper._intrans for wrapper in _wrappers_in(frames)):
+        _refuse_transaction()
 
 
-def _own(cache: Any) -> dict[str, Any]:
-    """Its `__dict__` would be that of the filesystem beneath."""
-    return dict(object.__getattribute__(cache, "__dict__"))
+def _remove_local_copies(frames: Iterable[FrameType]) -> None:
+    """A cache that is uploading has already written the new bytes where its readers look."""
+    for frame in frames:
+        caller = frame.f_locals.get("self")
+        files = caller.files if isinstance(caller, Transaction) else frame.f_locals.get("open_files", [caller])
+        for file in files if frame.f_globals.get("__name__") == CachingFileSystem.__module__ else []:
+            if isinstance(file, LocalTempFile):
+                with contextlib.suppress(FileNotFoundError):
+                    os.remove(file.fn)
+
+
+def _refuse_write(*_: object, **__: object) -> NoReturn:
+    advice = "write to the pactfs:// URL with no cache before it, or to a mount if a library needs a local file"
+    raise errors._of("invalid", f"a cache over pactfs only reads, so nothing is changed; {advice}")
+
+
+def _refuse_transaction() -> NoReturn:
+    advice = "use that of the pactfs filesystem beneath it, as in `with wrapper.fs.transaction`"
+    raise errors._of("invalid", f"a wrapper's transaction could undo nothing; {advice}")
+
+
+class _RefusedTransaction(Transaction):
+    def start(self) -> NoReturn:
+        _refuse_transaction()
+
+
+class _Restricted:
+    transaction_type = _RefusedTransaction
+
+    def start_transaction(self) -> NoReturn:
+        _refuse_transaction()
+
+    def __reduce__(self: Any) -> Any:
+        return make_instance, (type(self).__bases__[-1], self.storage_args, self.storage_options)
+
+
+class _ReadingCache(_Restricted, CachingFileSystem):
+    def __getattribute__(self, name: str) -> Any:
+        return _refuse_write if name in _CHANGES else super().__getattribute__(name)
+
+    def open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        _check_only_reads(mode)
+        file = super().open(path, mode, *arguments, **options)
+        is_plain_copy = isinstance(self, WholeFileCacheFileSystem) and mode == "rb" and not options.get("compression")
+        if is_plain_copy and (footers := _parquet.footers_of_caller()) is not None:
+            return _parquet.reader_of_copy(file, self._strip_protocol(path), footers)
+        return file
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
+        _check_only_reads(mode)
+        return super()._open(path, mode, **options)
+
+    # fsspec's own three answer "no" to any error.
+    def exists(self, path: str, **_: Any) -> bool:
+        return bool(self.fs.exists(path))
+
+    def isdir(self, path: str) -> bool:
+        return bool(self.fs.isdir(path))
+
+    def isfile(self, path: str) -> bool:
+        return bool(self.fs.isfile(path))
+
+
+class _ReadingFileCache(_ReadingCache):
+    """fsspec opens several files at once only through a cache that has this method."""
+
+    def open_many(self, open_files: Any, **options: Any) -> Any:
+        _check_only_reads(open_files.mode)
+        return super().open_many(open_files, **options)
+
+
+def _check_only_reads(mode: str) -> None:
+    if "r" not in mode or "+" in mode:
+        _refuse_write()
+
+
+@functools.cache
+def _restricted_subclass(theirs: Any) -> Any:
+    kinds = {WholeFileCacheFileSystem: _ReadingFileCache, CachingFileSystem: _ReadingCache, object: _Restricted}
+    ours = next(ours for kind, ours in kinds.items() if issubclass(theirs, kind))
+    members = {"protocol": Protocol(theirs.protocol), "__module__": theirs.__module__}
+    return type(theirs)(theirs.__name__, (ours, theirs), members)
+
+
+def _wrappers_in(frames: Iterable[FrameType]) -> Iterator[Any]:
+    """From the innermost outwards, each once."""
+    callers = (it.f_locals.get("self") for it in frames if it.f_globals.get("__package__") == "fsspec.implementations")
+    yield from {id(it): it for it in callers if isinstance(it, AbstractFileSystem)}.values()

@@ -20,8 +20,9 @@ from typing import Any, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.config import apply_config
+from fsspec.transaction import Transaction as FsspecTransaction
 
-from . import _callers, _late_work, _native, _nesting, _open_blocks, _parquet, _wrappers, errors
+from . import _callers, _late_work, _native, _open_blocks, _parquet, _wrappers, errors
 from ._backend import Backend
 from ._client import Transaction, cluster_file, connect
 from ._files import Files
@@ -45,7 +46,7 @@ class _SureExit:
     """
 
     def __get__(self, transaction: _RealTransaction | None, _: object = None) -> Any:
-        theirs = _nesting.Unnested.__exit__
+        theirs = _RealTransaction._exit_block
         if transaction is None:
             return theirs
         held = functools.partial(theirs, transaction)
@@ -54,11 +55,17 @@ class _SureExit:
         return held
 
 
-class _RealTransaction(_nesting.Unnested):
+class _RealTransaction(FsspecTransaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
-    awaits_block = is_open = failed = _must_leave = False
+    awaits_block = is_open = failed = _must_leave = _is_in_block = False
+    # A helper may end its transaction in a `finally`, though its start was refused. That must not end the block's.
+    _refused_starts = 0
     __exit__ = _SureExit()
+
+    def _exit_block(self, *failure: object) -> None:
+        self._is_in_block = False
+        super().__exit__(*failure)
 
     def __enter__(self) -> _RealTransaction:
         if not self.awaits_block:
@@ -69,7 +76,7 @@ class _RealTransaction(_nesting.Unnested):
     def start(self) -> None:
         if self.is_open:
             self.check_attended()
-            raise _nesting.refusal()
+            raise errors._of("invalid", "transactions do not nest")
         self._beginners = _callers.Beginners()
         self._older_threads = _late_work.threads()
         self.identity: str = self.fs._identity
@@ -80,7 +87,9 @@ class _RealTransaction(_nesting.Unnested):
         super().start()
 
     def complete(self, commit: bool = True) -> None:
-        self.check_may_end()
+        if self._is_in_block and self._refused_starts:
+            self._refused_starts -= 1
+            raise errors._of("invalid", "transactions do not nest; the open one ends with its `with` block")
         if not self.is_open:
             if self.failed and not commit:
                 # The wrapper of one that was abandoned is cleaning up at last.
@@ -154,7 +163,7 @@ class _CachedByCluster(type(AbstractFileSystem)):  # type: ignore[misc]
     """
 
     def __call__(cls, *args: Any, **options: Any) -> Any:
-        _wrappers.adopt_calling_caches()
+        _wrappers.restrict_callers()
         filesystem = cls._instance_for(*args, **options)
         if _parquet.is_for_one_read() and not filesystem._files._in_transaction:
             return filesystem._files._consistent().filesystem()
@@ -267,7 +276,9 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
         transaction = self.transaction
         was_open = transaction.is_open
         transaction.check_attended()
-        transaction.check_may_start_another()
+        if transaction._is_in_block:
+            transaction._refused_starts += 1
+            raise errors._of("invalid", "transactions do not nest")
         try:
             transaction.start()
         except BaseException:

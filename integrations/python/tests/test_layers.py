@@ -1,4 +1,4 @@
-"""A layer above a file, whether a cache, an archive or a wrapper, publishes no half of it."""
+"""A layer above a file, whether an archive or a wrapper, publishes no half of it."""
 
 import contextlib
 import gc
@@ -32,11 +32,6 @@ def path(client, home):
     return f"{home}/f"
 
 
-@pytest.fixture(params=["simplecache", "filecache"])
-def cache(request, cluster):
-    return fsspec.filesystem(request.param, target_protocol="pactfs", skip_instance_cache=True)
-
-
 class Owner:
     def __init__(self, end):
         self.end = end
@@ -49,45 +44,6 @@ def begun(spec, path, mode="wb", **options):
     file = spec.open(path, mode, **options)
     file.write(b"half" if "b" in mode else "half")
     return file
-
-
-DROPS = {
-    "parquet": lambda spec, path: pyarrow.parquet.ParquetWriter(path, TABLE.schema, filesystem=spec).write(TABLE),
-    "arrow's stream": lambda spec, path: pyarrow.CompressedOutputStream(spec.open(path, "wb"), "gzip").write(b"half"),
-    "__del__": lambda spec, path: Owner(begun(spec, path).close),
-    "finalize": lambda spec, path: weakref.finalize(set(), begun(spec, path).close),
-}
-
-
-@pytest.mark.parametrize("way", [pytest.param(way, marks=[UNSEEN] * ("arrow" in way)) for way in DROPS])
-def test_a_cache_uploads_and_keeps_nothing_that_a_finalizer_closes(client, cache, path, way):
-    DROPS[way](cache, path)
-    assert client.read(path) == cache.cat(path) == b"old"
-    expect_loss(client, path)
-
-
-def test_a_cache_replaces_no_file_in_mode_x(client, cache, home, path):
-    with pytest.raises(FileExistsError):
-        begun(cache, path, "xb").close()
-    file = begun(cache, f"{home}/raced", "xb")
-    client.put(f"{home}/raced", b"rival")
-    with pytest.raises(FileExistsError):
-        file.close()
-    begun(cache, f"{home}/new", "xb").close()
-    assert [client.read(f"{home}/{name}") for name in ("f", "raced", "new")] == [b"old", b"rival", b"half"]
-
-
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-def test_open_files_uploads_a_cached_file_only_when_it_is_whole(client, path, cache, monkeypatch):
-    def put_file(*args, theirs=PactFileSystem.put_file, **options):
-        theirs(*args, **options)
-        seen.append(client.read(path))
-
-    seen = []
-    monkeypatch.setattr(PactFileSystem, "put_file", put_file)
-    with fsspec.open_files([f"{cache}::pactfs://{path}"], "wb") as files:
-        files[0].write(b"whole")
-    assert seen == [b"whole"]
 
 
 def test_an_archive_that_is_dropped_does_not_publish_the_file_that_it_was_given(client, path):
@@ -170,20 +126,6 @@ def test_a_layer_of_pythons_over_such_a_wrapper_publishes_nothing(client, home, 
     assert client.read(f"{home}/f") == b"whole"
 
 
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-@pytest.mark.parametrize("opener", [fsspec.open, lambda url, mode: fsspec.open_files([url], mode)])
-def test_a_cache_of_fsspecs_uploads_nothing_after_a_failure(client, home, cache, opener):
-    def write(data, divisor):
-        with opener(f"{cache}::pactfs://{home}/f", "wb") as file:
-            (file[0] if isinstance(file, list) else file).write(data)
-            1 / divisor
-
-    write(b"whole", 1)
-    with pytest.raises((ZeroDivisionError, errors.Invalid)):
-        write(b"half", 0)
-    assert client.read(f"{home}/f") == b"whole"
-
-
 TABLE = pyarrow.table({"read": [f"r{os.urandom(20).hex()}" for _ in range(10_000)]})
 
 
@@ -231,24 +173,6 @@ def test_an_open_reader_does_not_keep_its_file_from_being_saved(client, home):
             file.write(data)
             _kept = new(file)
     assert client.listdir(home) == ["gzip", "zip"]
-
-
-@pytest.mark.parametrize("is_in_a_cycle", [False, True])
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-def test_a_cache_of_fsspecs_uploads_no_file_that_was_dropped(client, home, cache, is_in_a_cycle):
-    client.put(f"{home}/f", b"old")
-    spec = fsspec.filesystem(cache, target_protocol="pactfs")
-    file = spec.open(f"{home}/f", "w")
-    file.write("half")
-    file.cycle = is_in_a_cycle and file
-    del file
-    gc.collect()
-    assert client.read(f"{home}/f") == b"old"
-    expect_loss(client, f"{home}/f")
-
-    with spec.open(f"{home}/f", "w") as file:
-        file.write("whole")
-    assert client.read(f"{home}/f") == b"whole"
 
 
 def test_fsspecs_zip_filesystem_leaves_alone_a_file_that_it_was_given(client, home):

@@ -1,7 +1,6 @@
 """A transaction within a `with` block of the same filesystem is refused, and leaves that block as it was."""
 
 import contextlib
-import pickle
 
 import fsspec
 import pytest
@@ -50,19 +49,3 @@ def test_a_block_commits_all_or_nothing(client, spec, home, helper, fails):
         spec.pipe(f"{home}/second", b"2")
         1 / (not fails)
     assert client.listdir(home) == ([] if fails else ["first", "second"])
-
-
-@helpers
-@pytest.mark.parametrize("kind", ["filecache", "dir"])
-def test_a_wrappers_block_still_refuses_changes(client, spec, home, kind, helper):
-    client.put(path := f"{home}/f", b"old")
-    wrapper = fsspec.filesystem(kind, fs=spec, skip_instance_cache=True, **({"path": "/"} if kind == "dir" else {}))
-    with wrapper.transaction:
-        with pytest.raises(errors.Invalid, match="do not nest"):
-            helper(wrapper)
-        with pytest.raises(errors.Invalid, match="could not undo"):
-            wrapper.rm(path)
-    with wrapper.start_transaction():
-        assert pickle.loads(pickle.dumps(wrapper)).cat(path) == b"old"
-    wrapper.rm(path)
-    assert client.listdir(home) == []

@@ -2,14 +2,11 @@
 
 import bz2
 import contextlib
-import gzip
 import lzma
 import os
 import subprocess
 import sys
-import tarfile
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
 
 import fsspec
@@ -20,7 +17,6 @@ import pyarrow.ipc
 import pyarrow.parquet
 import pytest
 from conftest import PATIENCE_S
-from fsspec.implementations.dirfs import DirFileSystem
 
 from pactfs import errors
 
@@ -98,115 +94,6 @@ def test_a_close_beneath_an_open_writer_of_arrows_publishes_nothing(client, home
         writer = pyarrow.ipc.new_file(file, table.schema)
         writer.write(table)
     assert client.read(f"{home}/f") == b"old"
-
-
-@pytest.fixture
-def cache(spec):
-    return fsspec.filesystem("simplecache", fs=spec, skip_instance_cache=True)
-
-
-@open_bug("cache-transaction-that-failed-lets-its-threads-commit")
-def test_work_that_a_caches_failed_transaction_left_in_a_pool_is_refused(client, cache, home):
-    ended = threading.Event()
-    with ThreadPoolExecutor(1) as pool:
-        with contextlib.suppress(ZeroDivisionError), cache.transaction:
-            pool.submit(lambda: ended.wait(PATIENCE_S) and cache.pipe(f"{home}/part", b""))
-            1 / 0
-        ended.set()
-    assert client.listdir(home) == []
-
-
-@open_bug("cache-transaction-that-failed-commits-its-rest")
-def test_the_rest_of_a_caches_block_is_refused_after_a_nested_one(client, cache, home):
-    with contextlib.suppress(ZeroDivisionError, OSError), cache.transaction:
-        cache.pipe(f"{home}/data", b"1")
-        with contextlib.suppress(OSError), cache.transaction:
-            pass
-        cache.pipe(f"{home}/DONE", b"")
-        1 / 0
-    assert client.listdir(home) == []
-
-
-@open_bug("cache-write-outlives-an-aborted-spec-transaction")
-def test_a_caches_transaction_commits_nothing_of_an_aborted_one_within_it(client, spec, cache, home):
-    with cache.transaction, contextlib.suppress(ZeroDivisionError, OSError), spec.transaction:
-        cache.pipe(f"{home}/f", b"aborted")
-        1 / 0
-    assert client.listdir(home) == []
-
-
-@open_bug("checked-cache-unpacks-an-inner-caches-old-copy")
-def test_a_checked_cache_that_decompresses_gives_no_old_copy_of_a_cache_beneath(client, cache, home):
-    client.put(path := f"{home}/f.gz", gzip.compress(b"old"))
-    cache.cat(path)
-    client.put(path, gzip.compress(b"new"))
-    checked = fsspec.filesystem("filecache", fs=cache, check_files=True, compression="gzip", skip_instance_cache=True)
-    with checked.open(path) as file:
-        assert file.read() == b"new"
-
-
-@open_bug("caches-closed-file-is-archived-as-a-link")
-def test_a_local_name_that_was_taken_before_the_close_is_archived_with_its_bytes(cache, home, tmp_path):
-    with cache.open(f"{home}/f", "wb") as file:
-        file.write(b"data")
-        name = file.name
-    with tarfile.open(tmp_path / "tar", "w") as archive:
-        assert archive.gettarinfo(name).size == 4
-
-
-@pytest.mark.xfail(reason="cache-transaction-is-refused-over-a-wrapper", raises=errors.Invalid, strict=True)
-def test_a_caches_transaction_commits_through_a_wrapper(client, spec, home):
-    class Listing(DirFileSystem):
-        def ls(self, path, detail=True, **options):
-            return super().ls(path, detail, **options)
-
-    cache = fsspec.filesystem("simplecache", fs=Listing(home, spec), skip_instance_cache=True)
-    cache.exists("a")
-    with cache.transaction:
-        cache.pipe({"a": b"1", "b": b"2"})
-    assert client.listdir(home) == ["a", "b"]
-
-
-@open_bug("caches-aborted-transaction-keeps-changes-over-a-wrapper")
-def test_the_aborted_transaction_of_a_cache_that_nothing_lists_removes_nothing(client, spec, home):
-    client.put(f"{home}/a", b"old")
-    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), skip_instance_cache=True)
-    with contextlib.suppress(ZeroDivisionError, errors.Invalid), cache.transaction:
-        cache.rm("a")
-        1 / 0
-    assert client.listdir(home) == ["a"]
-
-
-@open_bug("cache-transaction-lists-a-link-to-a-new-file-as-dangling")
-def test_a_caches_transaction_lists_a_link_to_its_new_file(client, cache, home):
-    client.symlink(target="new", path=f"{home}/link")
-    with cache.transaction:
-        cache.pipe(f"{home}/new", b"data")
-        assert [it["size"] for it in cache.ls(home, detail=True)] == [4, 4]
-
-
-@open_bug("caches-local-name-dangles-after-a-later-write")
-def test_a_closed_files_name_outlasts_a_later_write_in_a_transaction(spec, cache, home):
-    with cache.open(f"{home}/f", "wb") as file:
-        file.write(b"one")
-    name = file.name
-    with spec.transaction:
-        cache.pipe(f"{home}/f", b"two")
-    assert os.path.exists(name)
-
-
-@open_bug("nested-block-ends-a-wrappers-transaction")
-def test_the_failed_block_of_a_cache_that_has_yet_to_call_pactfs_removes_nothing_after_a_nested_one(
-    client, spec, home, tmp_path
-):
-    client.put(f"{home}/f", b"old")
-    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
-    with contextlib.suppress(ZeroDivisionError, AttributeError, errors.Invalid), cache.transaction:
-        with cache.transaction:
-            cache.exists("f")
-        cache.rm("f")
-        1 / 0
-    assert client.listdir(home) == ["f"]
 
 
 @open_bug("close-beneath-an-open-writer-saves-half")

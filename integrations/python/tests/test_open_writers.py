@@ -55,11 +55,11 @@ def path(client, home):
     return f"{home}/f"
 
 
-@pytest.fixture(params=["client wb", "client w+b", "spec wb", "cache wb", "cache w+b"])
+@pytest.fixture(params=["client wb", "client w+b", "spec wb"])
 def opened(request, client, path):
     kind, mode = request.param.split()
     spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
-    filesystem = {"client": client, "spec": spec, "cache": fsspec.filesystem("simplecache", fs=spec)}[kind]
+    filesystem = {"client": client, "spec": spec}[kind]
     return lambda: filesystem.open(path, mode)
 
 

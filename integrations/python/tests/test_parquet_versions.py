@@ -81,7 +81,8 @@ def test_nor_are_pages_that_a_cache_gives(path, options):
     dataset = pyarrow.dataset.dataset(path, filesystem=cache)
     next(dataset.get_fragments()).ensure_complete_metadata()
     assert dataset.to_table().to_pydict() == OLD
-    cache.pipe(path, pandas.DataFrame(NEW).to_parquet())
+    cache.fs.pipe(path, pandas.DataFrame(NEW).to_parquet())
+    cache.clear_cache()
     with pytest.raises(errors.Conflict, match="footer"):
         dataset.to_table()
     assert pyarrow.parquet.read_table(path, filesystem=cache).to_pydict() == NEW

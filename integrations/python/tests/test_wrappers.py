@@ -1,159 +1,134 @@
-"""The transactions of fsspec's wrappers do not reach the filesystem beneath them."""
+"""A cache over pactfs only reads, and no wrapper has a transaction of its own."""
 
 import contextlib
+import pickle
 
 import fsspec
 import pytest
+from fsspec.implementations.cached import SimpleCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
 from pactfs import errors
-from pactfs.fsspec import PactFileSystem
+
+CACHES = ["simplecache", "filecache", "blockcache"]
 
 
-def write(wrapper, path):
-    with wrapper.open(path, "wb") as file:
+@pytest.fixture
+def spec(client, home):
+    client.put(f"{home}/f", b"old")
+    yield fsspec.filesystem("pactfs", skip_instance_cache=True)
+    assert client.listdir(home) == ["f"]
+
+
+def write(filesystem, path, mode="wb"):
+    with filesystem.open(path, mode) as file:
         file.write(b"new")
 
 
-CHANGES = {
-    "open": write,
-    "pipe": lambda wrapper, path: wrapper.pipe(path, b"new"),
-    "touch": lambda wrapper, path: wrapper.touch(path),
-    "write_bytes": lambda wrapper, path: wrapper.write_bytes(path, b"new"),
-    "put": lambda wrapper, path: wrapper.put(__file__, path),
-    "rm": lambda wrapper, path: wrapper.rm(path),
-    "mv": lambda wrapper, path: wrapper.mv(path, f"{path}.moved"),
-}
+CHANGES = [
+    write,
+    lambda it, path: write(it, path, "ab"),
+    lambda it, path: write(it, path, "r+b"),
+    lambda it, path: write(it, f"{path}.new", "xb"),
+    lambda it, path: it.open(path, "w", compression="gzip"),
+    lambda it, path: it.pipe(path, b"new"),
+    lambda it, path: it.touch(path),
+    lambda it, path: it.write_bytes(path, b"new"),
+    lambda it, path: it.put(__file__, path),
+    lambda it, path: it.rm(path),
+    lambda it, path: it.mv(path, f"{path}.moved"),
+    lambda it, path: it.cp(path, f"{path}.copy"),
+    lambda it, path: it.makedirs(f"{path}.d", exist_ok=True),
+]
 
 
-def wrap(kind, home):
-    """A wrapper, and what it calls the folder `home`."""
-    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
-    if kind == "dir":
-        return fsspec.filesystem(kind, fs=spec, path=home, skip_instance_cache=True), ""
-    return fsspec.filesystem(kind, fs=spec, skip_instance_cache=True), f"{home}/"
-
-
-@pytest.mark.parametrize("change", CHANGES)
-@pytest.mark.parametrize("kind", ["dir", "filecache", "simplecache", "blockcache"])
-def test_a_wrappers_failed_transaction_changes_nothing(client, home, kind, change):
-    client.put(f"{home}/f", b"old")
-    wrapper, top = wrap(kind, home)
-    with pytest.raises((ZeroDivisionError, errors.Invalid)), wrapper.transaction:
-        CHANGES[change](wrapper, f"{top}f")
-        1 / 0
-    assert client.listdir(home) == ["f"] and client.read(f"{home}/f") == b"old"
-    with wrapper.fs.transaction:
-        write(wrapper, f"{top}f")
+@pytest.mark.parametrize("is_over_a_folder", [False, True])
+@pytest.mark.parametrize("kind", CACHES)
+def test_a_cache_refuses_every_change_even_as_its_first_call(client, spec, home, kind, is_over_a_folder):
+    beneath, path = (DirFileSystem(home, spec), "f") if is_over_a_folder else (spec, f"{home}/f")
+    for change in CHANGES:
+        cache = fsspec.filesystem(kind, fs=beneath, skip_instance_cache=True)
+        with pytest.raises(errors.Invalid, match="only reads.*no cache"):
+            change(cache, path)
+        assert client.read(f"{home}/f") == b"old" and (kind == "blockcache" or cache.cat(path) == b"old")
+    write(cache.fs, path)
     assert client.read(f"{home}/f") == b"new"
 
 
-class Subclass(PactFileSystem):
-    pass
+@pytest.mark.parametrize("kind", CACHES[:2])
+def test_a_write_to_a_caches_url_is_refused_before_any_folder_is_made(client, spec, home, kind):
+    url = f"{kind}::pactfs://{home}"
+    for way in [
+        lambda: fsspec.open(f"{url}/new/table", "w").open(),
+        lambda: fsspec.open_files([f"{url}/f"], "wb", auto_mkdir=False).__enter__(),
+        lambda: fsspec.open(f"{url}/f", "ab").open(),
+        lambda: fsspec.get_mapper(url).update(f=b"new"),
+        lambda: fsspec.open(f"zip://a::{url}/f", "wb", zip={"mode": "w"}),
+    ]:
+        with pytest.raises(errors.Invalid, match="only reads"):
+            way()
+    assert client.read(f"{home}/f") == b"old"
+
+
+@pytest.mark.parametrize("kind", [*CACHES, "dir"])
+def test_a_wrappers_transaction_is_refused_and_the_one_beneath_serves(client, spec, home, kind):
+    wrapper = fsspec.filesystem(kind, fs=spec, skip_instance_cache=True, **({"path": "/"} if kind == "dir" else {}))
+    for begin in wrapper.transaction.__enter__, wrapper.start_transaction:
+        with pytest.raises(errors.Invalid, match="wrapper.fs.transaction"):
+            begin()
+    writer = wrapper if kind == "dir" else spec
+    for data in b"bad", b"new":
+        with contextlib.suppress(ZeroDivisionError), wrapper.fs.transaction:
+            writer.pipe(f"{home}/f", data)
+            1 / (data == b"new")
+        assert client.read(f"{home}/f") == (b"new" if data == b"new" else b"old")
+
+
+def test_a_cache_over_another_is_refused(spec, home):
+    inner = fsspec.filesystem("simplecache", fs=spec, skip_instance_cache=True)
+    for way in [
+        lambda: fsspec.filesystem("filecache", fs=inner, check_files=True).cat(f"{home}/f"),
+        lambda: fsspec.filesystem("filecache", fs=DirFileSystem(home, inner), check_files=True).open("f"),
+        lambda: fsspec.open(f"filecache::simplecache::pactfs://{home}/f").open(),
+    ]:
+        with pytest.raises(errors.Invalid, match="only one"):
+            way()
 
 
 class Forwarding(fsspec.AbstractFileSystem):
     def __init__(self, inner):
         super().__init__()
-        self.inner, self.me = inner, self
+        self.inner = inner
 
-    def put(self, sources, targets):
-        for source, target in zip(sources, targets):
-            self.inner.put_file(source, target)
+    def info(self, path, **options):
+        return self.inner.info(path, **options)
 
-    def rm(self, path):
-        self.inner.rm(path)
+    def _open(self, path, mode="rb", **_):
+        return self.inner.open(path, mode)
 
-
-@pytest.mark.parametrize("between", ["dir", "cache", "dir over a subclass"])
-@pytest.mark.parametrize("kind", ["filecache", "simplecache", "blockcache"])
-def test_nor_does_that_of_a_cache_over_other_layers(client, home, kind, between):
-    client.put(f"{home}/f", b"old")
-    beneath, top = wrap("filecache" if between == "cache" else "dir", home)
-    if between == "dir over a subclass":
-        beneath = DirFileSystem(home, Subclass(skip_instance_cache=True), skip_instance_cache=True)
-    cache = fsspec.filesystem(kind, fs=beneath, skip_instance_cache=True)
-    assert cache.exists(f"{top}f")
-    for change in "write_bytes", "put", "touch", "rm", "mv":
-        with pytest.raises((ZeroDivisionError, errors.Invalid)), cache.transaction:
-            CHANGES[change](cache, f"{top}f")
-            1 / 0
-        assert client.listdir(home) == ["f"] and client.read(f"{home}/f") == b"old"
-    cache.rm(f"{top}f")
-    assert client.listdir(home) == []
+    def put_file(self, source, target, **_):
+        self.inner.put_file(source, target)
 
 
-@pytest.mark.parametrize("is_own_kind", [False, True])
-@pytest.mark.parametrize("kind", ["filecache", "simplecache"])
-def test_nor_that_of_a_cache_which_has_yet_to_call_pactfs(client, home, tmp_path, kind, is_own_kind):
-    client.put(f"{home}/f", b"old")
-    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
-    beneath, path = (Forwarding(spec), f"{home}/f") if is_own_kind else (DirFileSystem(home, spec), "f")
-    cache = fsspec.filesystem(kind, fs=beneath, cache_storage=str(tmp_path))
-    with pytest.raises(errors.Invalid, match="could not undo"), cache.transaction:
-        cache.rm(path)
-    assert client.listdir(home) == ["f"]
-
-
-def test_such_a_cache_still_uploads_through_its_wrapper(client, home, tmp_path):
-    beneath = Forwarding(fsspec.filesystem("pactfs", skip_instance_cache=True))
-    cache = fsspec.filesystem("simplecache", fs=beneath, cache_storage=str(tmp_path))
-    with cache.transaction:
+@pytest.mark.parametrize("kind", CACHES[:2])
+def test_a_cache_that_is_first_met_as_it_uploads_keeps_nothing_of_that(client, spec, home, kind):
+    cache = fsspec.filesystem(kind, fs=Forwarding(spec), skip_instance_cache=True)
+    with pytest.raises(errors.Invalid, match="only reads"):
         write(cache, f"{home}/f")
-    assert client.read(f"{home}/f") == b"new"
+    assert client.read(f"{home}/f") == cache.open(f"{home}/f").read() == b"old"
 
 
-@pytest.mark.parametrize("fails", [True, False])
-def test_simplecache_uploads_a_transactions_files_at_once(client, home, fails):
-    client.mkdir(f"{home}/folder")
-    cache, top = wrap("simplecache", home)
-    with pytest.raises(OSError) if fails else contextlib.nullcontext(), cache.transaction:
-        cache.pipe(f"{top}a", b"replaced")
-        write(cache, f"{top}a")
-        write(cache, f"{top}folder" if fails else f"{top}b")
-    write(cache, f"{top}later")
-    assert client.listdir(home) == ["a", "b"] * (not fails) + ["folder", "later"]
-    assert fails or client.read(f"{home}/a") == b"new"
+class Counting(SimpleCacheFileSystem):
+    opened = []
+
+    def _open(self, path, mode="rb", **options):
+        Counting.opened.append(mode)
+        return super()._open(path, mode, **options)
 
 
-def test_simplecaches_transaction_refuses_a_file_that_is_still_open(client, home):
-    cache, top = wrap("simplecache", home)
-    with pytest.raises(errors.Invalid, match="still open"), cache.transaction:
-        cache.open(f"{top}a", "wb").write(b"half")
-    assert client.listdir(home) == []
-
-
-@pytest.mark.parametrize("fails", [True, False])
-def test_simplecaches_transaction_reads_its_own_writes(client, home, fails):
-    client.put(f"{home}/f", b"old")
-    cache, top = wrap("simplecache", home)
-    with contextlib.suppress(ZeroDivisionError), cache.transaction:
-        for _ in range(3):
-            with cache.open(f"{top}f") as file:
-                cache.pipe(f"{top}f", file.read() + b"+")
-        write(cache, f"{top}g")
-        assert (cache.cat(f"{top}g"), cache.info(f"{top}f")["size"]) == (b"new", 6)
-        1 / (not fails)
-    assert client.read(f"{home}/f") == cache.cat(f"{top}f") == (b"old" if fails else b"old+++")
-
-
-def test_info_does_not_drop_an_exclusive_create(client, home):
-    cache, top = wrap("simplecache", home)
-    with pytest.raises(FileExistsError), cache.transaction:
-        cache.open(f"{top}f", "xb").close()
-        client.put(f"{home}/f", b"theirs")
-        write(cache, f"{top}f")
-        cache.info(f"{top}f")
-    assert client.read(f"{home}/f") == b"theirs"
-
-
-@pytest.mark.parametrize("is_closed", [True, False])
-def test_writes_work_again_after_the_block_of_a_cache_over_a_folder_has_failed(client, home, tmp_path, is_closed):
-    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
-    cache = fsspec.filesystem("filecache", fs=DirFileSystem(home, spec), cache_storage=str(tmp_path))
-    with pytest.raises(OSError), cache.transaction:
-        file = cache.open("f", "wb")
-        if is_closed:
-            file.close()
-    spec.pipe(f"{home}/later", b"")
-    assert client.listdir(home) == ["later"]
+def test_a_programs_own_kind_of_wrapper_keeps_its_methods_and_can_be_pickled(spec, home):
+    cache = pickle.loads(pickle.dumps(Counting(fs=DirFileSystem(home, spec))))
+    assert cache.open("f").read() == b"old"
+    assert isinstance(cache, Counting) and set(Counting.opened) == {"rb"}
+    with pytest.raises(errors.Invalid, match="only reads"):
+        cache.rm("f")
