@@ -1,4 +1,4 @@
-# A cached Spark query misses a confirmed insert (open)
+# A cached Spark query misses a confirmed insert
 
 **Showed.** While one insert was adding a partition, two more went into an old one. All succeeded, and a cached query lacked the last. Under plain concurrent inserts it was wrong in 4 of 28 rounds, and in 3 of 36 with the jar of `0efe7ad2`.
 
@@ -15,6 +15,8 @@ But an independent test of it found worse, each in every try and never with the 
 
 A second try would need one listing for all of a plan's scans, which is not kept if it fails.
 
-**Test.** `test_a_cached_query_has_the_inserts_that_came_while_another_added_a_partition`, in `slow_caches.py`, is expected to fail.
+**Ended in 0.8.0.** [Partitions now come from the folder](../spark-without-the-catalog.md), so planning no longer waits. Three or four inserts at once then left a cached query wrong in 0 of 110 rounds. If Spark has a race of its own there, it is too narrow to show.
+
+**Test.** `test_a_tables_partitions_are_those_of_its_folder` has a cached query, but nothing tests the race.
 
 **Found by.** An independent test of the last fixes to Spark.

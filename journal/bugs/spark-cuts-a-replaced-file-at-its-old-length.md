@@ -1,4 +1,4 @@
-# Spark cuts a replaced file at its old length (open)
+# Spark cuts a replaced file at its old length
 
 **Showed.** A job ran again with `replace = true`, so that its parts kept their names. A table over them had had 1,000 rows and now had 3,000. Spark counted 909.
 
@@ -9,6 +9,8 @@ But an independent test showed that Spark plans cached queries anew just after a
 
 **Left to try.** Listing again in place of failing. Either misses a file that is replaced after the planning, since a task opens it by its path alone. Each format's reader does get the listed length, but Spark matches formats by class, so wrapping one would cost Parquet's faster reader.
 
-**Test.** `test_a_query_does_not_cut_a_replaced_file_at_its_old_length` is expected to fail.
+**Ended in 0.8.0.** [Each task compares](../spark-without-the-catalog.md) the files that it has read with their listing.
+
+**Test.** `test_a_query_fails_if_a_file_has_been_replaced_since_it_was_listed`.
 
 **Found by.** An independent test of the clients and connectors.

@@ -1,4 +1,4 @@
-# A Spark insert commits and then fails, beside a dead driver's notice (open)
+# A Spark insert commits and then fails, beside a dead driver's notice
 
 **Showed.** With a filtered query of the table cached, and a notice that no driver would remove, an insert committed and failed a minute later without saying so. A retry would double its rows. Seen once. The jar of `0efe7ad2` passes.
 
@@ -8,6 +8,8 @@
 
 A later listing was [tried, and undone](spark-cached-query-misses-an-insert.md).
 
-**Test.** `test_an_insert_that_has_committed_says_so_beside_a_dead_drivers_notice`, in `slow_caches.py`, is expected to fail.
+**Ended in 0.8.0.** [Partitions now come from the folder](../spark-without-the-catalog.md), and no query waits for a notice.
+
+**Test.** `test_a_tables_partitions_are_those_of_its_folder`.
 
 **Found by.** An independent test of the last fixes to Spark.

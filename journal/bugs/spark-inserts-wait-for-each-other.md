@@ -1,4 +1,4 @@
-# Two Spark drivers that have cached a table wait for each other (open)
+# Two Spark drivers that have cached a table wait for each other
 
 **Showed.** Each inserted a new partition, and waited a minute. Both succeeded, and a cache was dropped. Seen once.
 
@@ -8,6 +8,8 @@
 
 A later listing was [tried, and undone](spark-cached-query-misses-an-insert.md).
 
-**Test.** `test_two_drivers_that_have_cached_a_table_do_not_wait_for_each_other`, in `slow_caches.py`, is expected to fail.
+**Ended in 0.8.0.** [Partitions now come from the folder](../spark-without-the-catalog.md), and no query waits for a notice.
+
+**Test.** `test_a_tables_partitions_are_those_of_its_folder`.
 
 **Found by.** An independent test of the last fixes to Spark.

@@ -1,4 +1,4 @@
-# A Spark reader can miss the partitions that a commit added (open)
+# A Spark reader can miss the partitions that a commit added
 
 **Showed.** An append adds files to old partitions and makes a new one. Until the catalog has the new one, a query sees only the rest of the append. A pattern that matches folders had the same gap between its expansion and their listing.
 
@@ -14,6 +14,8 @@
 
 **Cost.** A query lists its catalog twice. If a driver is killed between the two steps, queries fail after a minute, until the table is repaired.
 
-**Test.** `test_a_query_just_after_sparks_own_commit_waits_for_its_partitions` and the next. `test_a_query_has_the_partitions_that_a_commit_has_just_added` is expected to fail.
+**Ended in 0.8.0.** [Partitions now come from the folder](../spark-without-the-catalog.md), and no query waits for a notice.
+
+**Test.** `test_a_tables_partitions_are_those_of_its_folder`.
 
 **Found by.** Reading, while [the listing](spark-reader-counts-half-an-append.md) was mended.

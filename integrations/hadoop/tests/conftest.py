@@ -32,6 +32,7 @@ def spark(cluster, catalog):
         "spark.hadoop.fs.file.impl": "pactfs.spark.MountFileSystem",
         "spark.hadoop.pactfs.cluster": cluster.environment["PACTFS_CLUSTER"],
         "spark.hadoop.javax.jdo.option.ConnectionURL": f"jdbc:derby:memory:{uuid.uuid4().hex};create=true",
+        "spark.sql.hive.manageFilesourcePartitions": "false",
         "spark.sql.catalogImplementation": catalog,
         "spark.sql.warehouse.dir": f"file://{cluster.files}/{uuid.uuid4().hex}",
         "spark.sql.session.timeZone": "Europe/Berlin",

@@ -1,100 +1,68 @@
-"""Queries beside the catalog's updates, and of files that have been replaced since they were listed."""
+"""Tables in a catalog, and files that have been replaced since they were listed."""
 
-import contextlib
 import os
-import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from mounted_cluster import PATIENCE_S, eventually
-from py4j.protocol import Py4JJavaError
 
 one_catalog = pytest.mark.parametrize("catalog", ["in-memory"])
-
-
-def open_bug(name):
-    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
+MANAGING = "spark.sql.hive.manageFilesourcePartitions"
 
 
 def rows_of(spark, rows):
     return spark.sql(f"select * from values {rows} as rows(id, day)")
 
 
-def folder_of(spark, name):
-    return Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) / name
-
-
-def read_just_after_the_commit(spark, tmp_path, write, made, read, hold_s=4):
-    """The real program commits, but its answer is held back from the moment when `made` exists."""
-    program, go = tmp_path / "slow", tmp_path / "go"
-    hold = f"while [ -e {made} ] && [ ! -e {go} ]; do sleep 0.05; done"
-    program.write_text(f'#!/bin/bash\npactfs "$@" | while read -r answer; do {hold}; printf "%s\\n" "$answer"; done')
-    program.chmod(0o755)
-    spark.conf.set("pactfs.program", str(program))
-    with ThreadPoolExecutor() as pool:
-        writer = pool.submit(write)
-        try:
-            eventually(lambda: made.exists() or writer.done())
-            reader = pool.submit(read)
-            wait([reader], timeout=hold_s)
-        finally:
-            go.touch()
-    writer.result()
-    return reader
-
-
-def ids(spark, query):
+def ids(spark, query="select id from calls"):
     return sorted(row.id for row in spark.sql(query).collect())
 
 
-@pytest.mark.parametrize("where", ["day >= 1", "day + id > 0 and day in (1, 2)", "id in (select id from calls where day > 0)"])
+def test_a_tables_partitions_are_those_of_its_folder(spark, table):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"], path=f"file://{table}")
+    spark.sql("cache table recent as select * from calls where day > 0")
+    spark.sql("insert into calls values (2, 1), (3, 2)")
+    assert ids(spark) == ids(spark, "select id from recent") == [1, 2, 3]
+    rows_of(spark, "(4, 1), (5, 3)").write.parquet(f"file://{table}", "append", ["day"])
+    spark.sql("refresh table calls")
+    assert ids(spark) == [1, 2, 3, 4, 5] and ids(spark, "select id from calls where day > 1") == [3, 5]
+
+
+def test_a_table_whose_partitions_the_catalog_keeps_is_refused(spark, table):
+    rows_of(spark, "(1, 1)").write.parquet(f"file://{table}", partitionBy="day")
+    spark.conf.set(MANAGING, "true")
+    for place in {}, {"path": f"{table}-new"}, {"path": "relative"}:
+        with pytest.raises(Exception, match=f"{MANAGING}=false"):
+            rows_of(spark, "(1, 1)").write.saveAsTable("new", partitionBy=["day"], **place)
+    spark.sql(f"create table old (id int, day int) using parquet partitioned by (day) location 'file://{table}'")
+    for setting in "true", "false":
+        spark.conf.set(MANAGING, setting)
+        for query in "select * from old", "select (select max(id) from old)", "insert into old values (2, 2)":
+            with pytest.raises(Exception, match=f"{MANAGING}=false"):
+                spark.sql(query).collect()
+    spark.sql(f"create table calls using parquet location 'file://{table}'")
+    spark.sql("drop table old")
+    assert ids(spark) == [1] and [it.name for it in spark.catalog.listTables()] == ["calls"]
+
+
+def test_save_as_table_replaces_no_table_and_insert_into_does_so_whole(spark):
+    rows_of(spark, "(1, 1), (2, 2)").write.saveAsTable("calls", mode="overwrite", partitionBy=["day"])
+    with pytest.raises(Exception, match="insertInto"):
+        rows_of(spark, "(3, 3)").write.saveAsTable("calls", mode="overwrite", partitionBy=["day"])
+    with pytest.raises(Exception, match="DIVIDE_BY_ZERO"):
+        spark.range(9).selectExpr("int(id div (id - 5))", "1").write.insertInto("calls", overwrite=True)
+    assert ids(spark) == [1, 2]
+    rows_of(spark, "(3, 3)").write.insertInto("calls", overwrite=True)
+    rows_of(spark, "(4, 4)").write.saveAsTable("calls", mode="append", partitionBy=["day"])
+    assert ids(spark) == [3, 4]
+
+
 @one_catalog
-def test_a_query_of_some_partitions_waits_for_those_that_a_commit_has_added(spark, table, tmp_path, where):
-    spark.sql(f"create table calls (id long, day int) using parquet partitioned by (day) location 'file://{table}'")
-    spark.sql("insert into calls values (0, 1)")
-    query = f"select id from calls where {where}"
-    assert ids(spark, query) == [0]
-    insert = "insert into calls values (1, 1), (2, 2)"
-    reader = read_just_after_the_commit(spark, tmp_path, lambda: spark.sql(insert), table / "day=2", lambda: ids(spark, query))
-    assert reader.result() == [0, 1, 2]
-    assert ids(spark, "select id from calls where day = 2") == [2] and ids(spark, "select id from calls where day = 9") == []
-
-
-@pytest.mark.parametrize("is_cached", [False, True])
-def test_a_query_waits_while_save_as_table_has_committed_ahead_of_the_catalog(spark, tmp_path, is_cached):
-    def save(rows):
-        spark.sql(f"select * from values {rows} as rows(id, day)").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
-
-    save("(10, 1), (20, 2)")
-    table = folder_of(spark, "calls")
-    if is_cached:
-        spark.sql("cache table calls")
-    other = spark.newSession()
-    query = "select id from calls"
-    # A full cache answers without waiting. If the writer cleared it under a slow reader, that would miss the old files.
-    hold_s = PATIENCE_S if is_cached else 4
-    reader = read_just_after_the_commit(
-        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), table / "day=3", lambda: ids(other, query), hold_s
-    )
-    assert reader.result() in ([10, 20], [21, 31])
-    assert ids(spark, query) == [21, 31] and sorted(os.listdir(table)) == ["_SUCCESS", "day=2", "day=3"]
-
-
-@pytest.mark.parametrize("catalog", ["hive"])
-def test_save_as_table_says_that_it_has_committed_if_the_catalog_then_refuses(spark):
-    def save(rows):
-        frame = spark.sql(f"select * from values {rows} as rows(id, sample)")
-        frame.write.saveAsTable("calls", "parquet", "overwrite", ["sample"])
-
-    save("(1, 's1')")
-    # Hive's metastore takes these for one partition.
-    with pytest.raises(Exception, match="has committed its files"):
-        save("(2, 's2'), (3, 's2 ')")
-    table = folder_of(spark, "calls")
-    assert len(list(table.glob("_ADDING_PARTITIONS-*"))) == 1
-    save("(2, 's2'), (3, 's3')")
-    assert ids(spark, "select id from calls") == [2, 3]
+def test_if_not_exists_overwrites_no_partition(spark):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
+    spark.sql("insert overwrite calls partition (day = 2) if not exists values (2)")
+    with pytest.raises(Exception, match="day=1 exists"):
+        spark.sql("insert overwrite calls partition (day = 1) if not exists values (3)")
+    assert ids(spark) == [1, 2]
 
 
 def replace_part(cluster, table, rows):
@@ -103,14 +71,31 @@ def replace_part(cluster, table, rows):
 
 
 @one_catalog
-@open_bug("spark-cuts-a-replaced-file-at-its-old-length")
-def test_a_query_does_not_cut_a_replaced_file_at_its_old_length(spark, cluster, table):
+@pytest.mark.parametrize("is_adaptive", ["true", "false"])
+def test_a_query_fails_if_a_file_has_been_replaced_since_it_was_listed(spark, cluster, table, is_adaptive):
+    spark.conf.set("spark.sql.adaptive.enabled", is_adaptive)
     replace_part(cluster, table, 1000)
     spark.sql(f"create table depth (place long) using csv location 'file://{table}'")
-    spark.table("depth").count()
+    assert spark.table("depth").count() == 1000
     replace_part(cluster, table, "10001 13000")
-    with contextlib.suppress(Py4JJavaError):
-        assert spark.table("depth").count() == 3000
+    for query in "select count(*) from depth", "select * from depth", "select (select max(place) from depth)":
+        with pytest.raises(Exception, match="has changed since it was listed"):
+            spark.sql(query).collect()
+    spark.sql("refresh table depth")
+    assert spark.table("depth").count() == 3000
+
+
+@one_catalog
+@pytest.mark.parametrize("kind", ["parquet", "orc", "json"])
+def test_so_it_does_in_other_formats_and_at_the_same_size(spark, cluster, table, kind):
+    for name in "1", "2":
+        spark.sql(f"select {name} as id").write.save(f"file://{table}/{name}", kind)
+    rows = spark.read.load(f"file://{table}/1", kind)
+    assert rows.join(rows, "id").collect() == [(1,)]
+    old, new = (next(table.glob(f"{name}/part-*")).relative_to(cluster.files) for name in "12")
+    cluster.run("pactfs", "mv", f"/{new}", f"/{old}")
+    with pytest.raises(Exception, match="has changed since it was listed"):
+        rows.collect()
 
 
 @one_catalog
@@ -126,18 +111,6 @@ def test_a_table_whose_mount_has_gone_is_neither_read_nor_written_on_the_local_d
 
 
 @one_catalog
-def test_save_as_table_over_a_link_leaves_no_notice(spark, table):
-    (table / "v1").mkdir(parents=True)
-    place = table / "current"
-    place.symlink_to("v1")
-    spark.sql(f"create table calls (id int, day int) using parquet partitioned by (day) location 'file://{place}'")
-    spark.sql("insert into calls values (1, 1)")
-    rows_of(spark, "(2, 2)").write.saveAsTable("calls", "parquet", "overwrite", ["day"], path=f"file://{place}")
-    assert list(place.glob("_ADDING_PARTITIONS-*")) == []
-    assert ids(spark, "select id from calls") == [2]
-
-
-@one_catalog
 def test_a_write_succeeds_though_a_cached_join_of_its_table_has_a_replaced_file(spark, cluster, table):
     """Spark plans such a join anew just after the commit."""
     replace_part(cluster, table, 5)
@@ -145,47 +118,7 @@ def test_a_write_succeeds_though_a_cached_join_of_its_table_has_a_replaced_file(
     assert spark.table("calls").join(spark.read.csv(f"file://{table}", "id int"), "id").cache().count() == 1
     replace_part(cluster, table, 5)
     spark.sql("insert into calls values (2, 1)")
-    assert ids(spark, "select id from calls") == [1, 2]
-
-
-@one_catalog
-@pytest.mark.parametrize("where", ["day > 0", "true"])
-def test_an_insert_of_a_new_partition_does_not_wait_for_itself_if_the_table_is_cached(spark, where):
-    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
-    spark.sql(f"cache table recent as select * from calls where {where}")
-    began = time.monotonic()
-    spark.sql("insert into calls values (2, 2)")
-    # The wait for a notice ends after a minute.
-    assert time.monotonic() - began < 60
-    assert spark.catalog.isCached("recent") and ids(spark, "select id from recent") == [1, 2]
-
-
-@one_catalog
-@open_bug("spark-query-beside-save-as-table-gets-part-of-it")
-def test_a_query_waits_for_a_save_as_table_that_shuffles(spark, tmp_path):
-    def save(rows):
-        rows_of(spark, rows).repartition("day").write.saveAsTable("calls", "parquet", "overwrite", ["day"])
-
-    save("(10, 1), (20, 2)")
-    other, made = spark.newSession(), folder_of(spark, "calls") / "day=3"
-    reader = read_just_after_the_commit(
-        spark, tmp_path, lambda: save("(21, 2), (31, 3)"), made, lambda: ids(other, "select id from calls"), PATIENCE_S
-    )
-    assert reader.result() in ([10, 20], [21, 31])
-
-
-@one_catalog
-@open_bug("spark-query-beside-save-as-table-gets-part-of-it")
-def test_a_query_waits_for_save_as_table_of_a_table_with_no_partitions(spark, tmp_path):
-    spark.sql("select 1 as id").write.saveAsTable("calls")
-    other, writer = spark.newSession(), spark.sql("select 2 as depth").write.mode("overwrite")
-    # It is the one name that is known beforehand.
-    made = folder_of(spark, "calls") / "_SUCCESS"
-    made.unlink()
-    reader = read_just_after_the_commit(
-        spark, tmp_path, lambda: writer.saveAsTable("calls"), made, lambda: other.table("calls").collect(), PATIENCE_S
-    )
-    assert reader.exception() or reader.result() in ([(1,)], [(2,)])
+    assert ids(spark) == [1, 2]
 
 
 @one_catalog

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyspark
@@ -26,21 +26,6 @@ def test_two_partitions_with_one_folder_keep_their_files(spark, table):
     assert spark.read.parquet(f"file://{table}").count() == 6
 
 
-def test_save_as_table_keeps_the_old_table_until_the_new_one_commits(spark):
-    spark.range(100).selectExpr("id", "id % 2 as shop").write.partitionBy("shop").saveAsTable("sales")
-    failing = spark.range(100).selectExpr("id div (id - 50) as id")
-    for rows in failing, failing.distinct(), spark.range(1).selectExpr("id", "id"):
-        with pytest.raises(Exception, match="DIVIDE_BY_ZERO|COLUMN_ALREADY_EXISTS"):
-            rows.write.mode("overwrite").saveAsTable("sales")
-        assert spark.table("sales").count() == 100
-    for columns in ["day"], []:
-        spark.range(9).selectExpr("'new' as text", "id % 3 as day").write.saveAsTable("sales", "orc", "overwrite", columns)
-        assert sorted(spark.table("sales").collect()) == [("new", day // 3) for day in range(9)]
-        assert [(it.name, it.tableType) for it in spark.catalog.listTables()] == [("sales", "MANAGED")]
-    spark.sql("drop table sales")
-    assert os.listdir(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:")) == []
-
-
 def test_two_overwrites_of_a_new_partition_leave_the_rows_of_one(spark):
     warehouse = Path(spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:"))
     spark.sql("create table sales (id long, day int) using parquet partitioned by (day)")
@@ -53,8 +38,7 @@ def test_two_overwrites_of_a_new_partition_leave_the_rows_of_one(spark):
         jobs = [pool.submit(spark.sql, load) for _ in range(2)]
         eventually(lambda: len(list(warehouse.glob(".spark-staging-*"))) == 2 or any(job.done() for job in jobs))
         go.touch()
-    # A metastore may refuse to add one partition twice at once.
-    assert not all(job.exception() for job in jobs), jobs[0].exception()
+    assert [job.exception() for job in jobs] == [None, None]
     spark.catalog.refreshTable("sales")
     assert spark.table("sales").where("day = 2").count() == 5
 
@@ -86,19 +70,6 @@ def test_a_reader_keeps_the_files_of_the_moment_when_it_was_made(spark, cluster,
     assert rows.count() == 2
 
 
-def make_sales(spark, cluster, table):
-    append_to_each_shop(cluster, table, 2)
-    spark.sql(f"create table sales (id long, shop int) using csv partitioned by (shop) location 'file://{table}'")
-    spark.sql("repair table sales")
-
-
-def test_a_catalogs_partitions_are_not_listed_at_different_times(spark, cluster, table):
-    make_sales(spark, cluster, table)
-    assert spark.table("sales").where("shop = 1").count() == 1
-    append_to_each_shop(cluster, table, 2)
-    assert spark.table("sales").count() == 4
-
-
 @one_catalog
 def test_a_failed_overwrite_through_a_bind_mount_leaves_the_old_table(spark, cluster, table, tmp_path):
     table.mkdir()
@@ -110,58 +81,6 @@ def test_a_failed_overwrite_through_a_bind_mount_leaves_the_old_table(spark, clu
         assert spark.read.parquet(f"file://{tmp_path}/sales").count() == 100
     finally:
         cluster.run("umount", "--lazy", tmp_path)
-
-
-@one_catalog
-@pytest.mark.xfail(reason="spark-reader-misses-new-partitions", raises=AssertionError, strict=True)
-def test_a_query_has_the_partitions_that_a_commit_has_just_added(spark, cluster, table):
-    make_sales(spark, cluster, table)
-    append_to_each_shop(cluster, table, 3)
-    assert spark.table("sales").count() in (2, 5)
-
-
-def overwrite_sales(spark, first, count=1):
-    spark.range(first, first + count).selectExpr("id", "id as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"])
-
-
-def test_save_as_table_replaces_every_partition_and_rivals_take_turns(spark):
-    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
-    overwrite_sales(spark, 0)
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda first: overwrite_sales(spark, first), [1, 2]))
-    assert spark.table("sales").collect() in ([(1, 1)], [(2, 2)])
-    overwrite_sales(spark, 0, count=0)
-    assert spark.table("sales").count() == 0
-    overwrite_sales(spark, 5)
-    own = spark.conf.get("spark.sql.warehouse.dir").removeprefix("file:") + "/sales"
-    spark.range(1).selectExpr("id", "id as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path=own)
-    assert spark.table("sales").collect() == [(0, 0)]
-
-
-@one_catalog
-def test_save_as_table_leaves_another_table_in_its_default_folder_alone(spark, table):
-    spark.range(7).write.saveAsTable("archive", path=spark.conf.get("spark.sql.warehouse.dir") + "/sales")
-    spark.range(1).write.saveAsTable("sales", path=f"file://{table}")
-    with pytest.raises(Exception, match="LOCATION_ALREADY_EXISTS"):
-        overwrite_sales(spark, 0)
-    assert spark.table("archive").count() == 7
-
-
-def test_a_query_just_after_sparks_own_commit_waits_for_its_partitions(spark, cluster, table, tmp_path):
-    make_sales(spark, cluster, table)
-    program, go = tmp_path / "slow", tmp_path / "go"
-    hold = f"while [ -e {table}/shop=3 ] && [ ! -e {go} ]; do sleep 0.05; done"
-    program.write_text(f'#!/bin/bash\npactfs "$@" | while read -r answer; do {hold}; printf "%s\\n" "$answer"; done')
-    program.chmod(0o755)
-    spark.conf.set("pactfs.program", str(program))
-    with ThreadPoolExecutor() as pool:
-        writer = pool.submit(spark.sql, "insert into sales values (7, 1), (7, 3)")
-        eventually(lambda: (table / "shop=3").exists() or writer.done())
-        reader = pool.submit(spark.table("sales").count)
-        wait([reader], timeout=4)
-        go.touch()
-    assert (writer.exception(), reader.result()) == (None, 4)
-    assert sorted(os.listdir(table)) == ["_SUCCESS", "shop=1", "shop=2", "shop=3"]
 
 
 @one_catalog
@@ -195,27 +114,16 @@ def test_an_overwrite_replaces_a_link_and_spares_what_it_leads_to(spark, table):
 
 @one_catalog
 @pytest.mark.parametrize("mode", ["static", "dynamic"])
-@pytest.mark.parametrize("place", ["sales/day=1", "elsewhere"])
-def test_so_does_an_overwrite_of_a_partition(spark, table, mode, place):
+def test_so_does_an_overwrite_of_a_partition(spark, table, mode):
     spark.conf.set("spark.sql.sources.partitionOverwriteMode", mode)
     spark.range(3).write.parquet(f"file://{table}/archive")
     (table / "sales").mkdir()
-    (table / place).symlink_to(table / "archive")
+    (table / "sales/day=1").symlink_to(table / "archive")
     spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{table}/sales'")
-    spark.sql(f"alter table sales add partition (day = 1) location 'file://{table}/{place}'")
     spark.sql("insert into sales values (6, 1)")
     spark.sql("insert overwrite sales " + ("partition (day = 1) values (7)" if mode == "static" else "values (7, 1)"))
     assert spark.table("sales").collect() == [(7, 1)]
     assert spark.read.parquet(f"file://{table}/archive").count() == 4
-
-
-def test_a_cached_table_has_the_rows_of_an_overwrite(spark):
-    overwrite_sales(spark, 0)
-    spark.sql("cache table sales")
-    assert spark.table("sales").select("id").cache().collect() == [(0,)]
-    overwrite_sales(spark, 5)
-    assert spark.table("sales").collect() == [(5, 5)]
-    assert spark.table("sales").select("id").collect() == [(5,)]
 
 
 @one_catalog
@@ -227,24 +135,6 @@ def test_appended_files_get_their_tables_group_and_copies(spark, cluster, table)
 
 
 @one_catalog
-def test_a_relative_path_is_not_taken_for_the_old_tables_folder(spark, table):
-    spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
-    overwrite_sales(spark, 0)
-    spark.sql(f"alter table sales set location 'file://{table}/events'")
-    events = spark.conf.get("spark.sql.warehouse.dir") + "/events"
-    spark.sql("select 7 as id, 7 as day").write.parquet(events, partitionBy="day")
-    spark.sql("select 2 as id, 2 as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path="events")
-    assert spark.read.parquet(events).count() == 2
-
-
-def test_dropping_the_old_table_spares_a_partition_of_the_new_one(spark, table):
-    overwrite_sales(spark, 0)
-    spark.sql(f"alter table sales add partition (day = 5) location 'file://{table}/day=5'")
-    spark.sql("select 5 as id, 5 as day").write.saveAsTable("sales", "parquet", "overwrite", ["day"], path=f"file://{table}")
-    assert spark.table("sales").collect() == [(5, 5)]
-
-
-@one_catalog
 def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluster, table):
     with cluster.another_mount() as files:
         for count in range(1, 6):
@@ -252,42 +142,6 @@ def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluste
             assert spark.read.parquet(f"file://{files}/{table.name}").count() == count
             # It makes the mount remember both folders.
             cluster.run("ls", "-l", files, files / table.name)
-
-
-@one_catalog
-def test_such_a_mount_does_not_keep_the_notice_of_new_partitions(spark, cluster, table):
-    with cluster.another_mount() as files:
-        folder = files / table.name
-        folder.mkdir()
-        spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{folder}'")
-        for end in 8, 16, 24:
-            spark.sql(f"insert into sales select id, id from range({end - 8}, {end})")
-            assert [name for name in os.listdir(folder) if name.startswith("_")] == ["_SUCCESS"]
-            assert spark.table("sales").count() == end
-
-
-@one_catalog
-@pytest.mark.parametrize("way", ["sales", "alias", "real"])
-def test_an_overwrite_of_a_table_at_a_link_keeps_a_partition_that_is_placed_below_it(spark, table, way):
-    (table / "real").mkdir(parents=True)
-    (table / "sales").symlink_to("real")
-    (table / "alias").symlink_to("sales")
-    spark.sql(f"create table sales (id long, day int) using parquet partitioned by (day) location 'file://{table}/sales'")
-    spark.sql(f"alter table sales add partition (day = 1) location 'file://{table}/{way}/one'")
-    spark.sql("insert overwrite sales values (11, 1), (22, 2)")
-    assert sorted(spark.table("sales").collect()) == [(11, 1), (22, 2)]
-
-
-@one_catalog
-def test_a_query_does_not_wait_for_a_notice_that_only_its_mount_remembers(spark, cluster, table):
-    spark.sql("select 1 as id, 1 as day").write.parquet(f"file://{table}", partitionBy="day")
-    (table / "_ADDING_PARTITIONS-1").touch()
-    with cluster.another_mount() as files:
-        spark.sql(f"create table sales (id int, day int) using parquet partitioned by (day) location 'file://{files}/{table.name}'")
-        spark.sql("repair table sales")
-        cluster.run("ls", "-l", files, files / table.name)
-        (table / "_ADDING_PARTITIONS-1").unlink()
-        assert spark.table("sales").count() == 1
 
 
 @one_catalog
@@ -421,21 +275,6 @@ def test_an_insert_into_a_hive_table_of_text_is_stored(spark):
     spark._jvm.org.apache.hadoop.fs.FileSystem.closeAll()
     spark.sql("insert into texts values (1)")
     assert spark.table("texts").count() == 1
-
-
-@one_catalog
-@pytest.mark.parametrize("second", ["other select *", "calls select 5, 3"])
-def test_each_insert_of_one_statement_commits_a_notice_of_its_new_partitions(spark, tmp_path, second):
-    spark.sql("create table calls (id long, day int) using parquet partitioned by (day)")
-    spark.sql("create table other (id long, day int) using parquet")
-    program, log = tmp_path / "logging", tmp_path / "requests"
-    program.write_text(f'#!/bin/bash\nwhile read -r line; do echo "$line" >> {log}; echo "$line"; done | pactfs "$@"')
-    program.chmod(0o755)
-    spark.conf.set("pactfs.program", str(program))
-    spark.sql(f"from values (1, 1), (2, 2) insert into calls select * insert into {second}")
-    commits = [requests for requests in log.read_text().split('"begin"') if '"rename"' in requests]
-    assert len(commits) == 2 and all(("/calls/day=" in it) == ("/calls/_ADDING_PARTITIONS-" in it) for it in commits)
-    assert spark.table("calls").count() + spark.table("other").count() == 4
 
 
 @one_catalog

@@ -7,44 +7,46 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
-import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
-/** Brings {@link Listings} and {@link TableOverwrite} into each session. Spark finds it in the jar's list of services. */
+/** Brings {@link CatalogRules}, {@link Listings} and {@link ListedFiles} into each session. Spark finds it in the jar's list of services. */
 public final class Extensions implements SparkSessionExtensionsProvider {
   private static final SparkStrategy STRATEGY = new SparkStrategy() {
     @Override
     public Seq<SparkPlan> apply(LogicalPlan plan) {
-      List<SparkPlan> planned = List.of();
       if (plan instanceof ReturnAnswer) {
-        LogicalPlan listed = Listings.listCatalogTables(plan);
-        Listings.settle(listed);
-        planned = listed == plan ? planned : List.of(planLater(listed));
-      } else if (plan.nodeName().equals("SaveAsV1TableCommand")) {
-        // By name, since older releases of Spark lack the class.
-        planned = TableOverwrite.inPlaceOf(plan).<SparkPlan>map(ExecutedCommandExec::new).stream().toList();
+        CatalogRules.check(plan);
+        Listings.settle(plan);
       }
-      return CollectionConverters.asScala(planned).toSeq();
+      return CollectionConverters.asScala(List.<SparkPlan>of()).toSeq();
     }
   };
 
-  private static final Rule<LogicalPlan> GUARD = new Rule<>() {
+  /** Spark applies such a rule to every physical plan, whether or not its execution is adaptive. */
+  private static final ColumnarRule CHECKED_SCANS = new ColumnarRule() {
     @Override
-    public LogicalPlan apply(LogicalPlan plan) {
-      return Listings.guardCatalogTables(plan);
+    public Rule<SparkPlan> preColumnarTransitions() {
+      return new Rule<>() {
+        @Override
+        public SparkPlan apply(SparkPlan plan) {
+          return ListedFiles.checkedIn(plan);
+        }
+      };
     }
   };
 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
-    extensions.injectPreCBORule(session -> GUARD);
+    extensions.injectColumnar(session -> CHECKED_SCANS);
     extensions.injectPlannerStrategy(session -> STRATEGY);
     // So that a DataFrame has the files of the moment when it was made, and not those of its first query.
     extensions.injectCheckRule(session -> plan -> {
+      CatalogRules.check(plan);
       Listings.settle(plan);
       return BoxedUnit.UNIT;
     });

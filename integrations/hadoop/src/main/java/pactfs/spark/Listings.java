@@ -4,22 +4,16 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
 import org.apache.commons.collections4.map.ReferenceIdentityMap;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
 import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.FileTable;
-import scala.PartialFunction;
-import scala.Tuple2;
-import scala.collection.immutable.List$;
-import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -36,32 +30,6 @@ final class Listings {
 
   private Listings() {}
 
-  /** For the optimizer, which itself lists the partitions that a filter leaves. */
-  static LogicalPlan guardCatalogTables(LogicalPlan plan) {
-    return replaceCatalogIndexes(plan, index -> index);
-  }
-
-  /** Spark would list the partitions of a table that has no such filter only as the query runs. */
-  static LogicalPlan listCatalogTables(LogicalPlan plan) {
-    return replaceCatalogIndexes(plan, index -> index.filterPartitions(List$.MODULE$.empty()));
-  }
-
-  private static LogicalPlan replaceCatalogIndexes(LogicalPlan plan, Function<SettledCatalogIndex, FileIndex> replace) {
-    return plan.transformUp(PartialFunction.<LogicalPlan, LogicalPlan>fromFunction(node -> {
-      if (node instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files
-          && files.location() instanceof CatalogFileIndex index && isMounted(index)) {
-        SettledCatalogIndex settled = index instanceof SettledCatalogIndex it ? it : new SettledCatalogIndex(files.sparkSession(), index);
-        // Spark keeps the old node if the new one equals it, and any two indexes of one table are equal.
-        @SuppressWarnings("unchecked")
-        Map<String, String> marked = files.options().$plus(Tuple2.apply("pactfs.settled", "true"));
-        HadoopFsRelation listed = files.copy(replace.apply(settled), files.partitionSchema(),
-            files.dataSchema(), files.bucketSpec(), files.fileFormat(), marked, files.sparkSession());
-        return table.copy(listed, table.output(), table.catalogTable(), table.isStreaming(), table.stream());
-      }
-      return node;
-    }));
-  }
-
   static void settle(LogicalPlan plan) {
     for (LogicalPlan leaf : CollectionConverters.asJava(plan.collectLeaves())) {
       if (indexOf(leaf) instanceof InMemoryFileIndex index) {
@@ -70,7 +38,7 @@ final class Listings {
     }
   }
 
-  static void settle(InMemoryFileIndex index) {
+  private static void settle(InMemoryFileIndex index) {
     if (!SETTLED.contains(index.leafFiles())) {
       synchronized (index) {
         if (isMounted(index)) {
@@ -109,7 +77,7 @@ final class Listings {
     return leaf instanceof DataSourceV2Relation table && table.table() instanceof FileTable files ? files.fileIndex() : null;
   }
 
-  private static boolean isMounted(FileIndex index) {
+  static boolean isMounted(FileIndex index) {
     List<MountedPath> mounts = MountedPath.mounts();
     return MountedPath.hasSeenMounts()
         && CollectionConverters.asJava(index.rootPaths()).stream().anyMatch(root -> MountedPath.of(root, mounts).isPresent());

@@ -9,7 +9,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,8 +37,8 @@ import scala.jdk.javaapi.CollectionConverters;
  * <p>The driver makes one of these for a job, and each attempt gets a serialized copy.
  */
 final class ManifestCommit extends FileCommitProtocol implements Serializable {
-  /** One line of a manifest. Its paths are those in pactfs. {@code partition} is as in {@code day=2}, or null. */
-  private record Move(String staged, String folder, String partition, String name) implements Serializable {}
+  /** One line of a manifest. Its paths are those in pactfs. */
+  private record Move(String staged, String folder, String name) implements Serializable {}
 
   /** Far fewer than a transaction holds. */
   private static final int PAIRS_AT_ONCE = 250;
@@ -52,7 +51,6 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   // Only the driver has these.
   private final transient boolean isNew;
-  private final transient Optional<NewPartitions> newPartitions;
   private final transient Optional<StaticPartition> partition;
   /** Whether the job runs only because its partition is missing, and so must fail if another makes that. */
   private final transient boolean claimsPartition;
@@ -63,7 +61,6 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   /** {@code given} is the output as Spark names it. */
   ManifestCommit(String jobId, String given, MountedPath output, boolean overwritesPartitions) {
-    newPartitions = NewPartitions.ofRunningCommand(given);
     partition = StaticPartition.beingOverwritten(given);
     this.jobId = jobId;
     this.output = output;
@@ -71,7 +68,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     // Beside the output, which must stay absent. Spark's readers skip a name that starts with a dot.
     staging = output.parent().resolve(".spark-staging-" + jobId);
     isNew = !output.exists();
-    claimsPartition = !isNew && partition.filter(it -> it.mustBeNew() && !output.resolve(it.folder()).exists()).isPresent();
+    claimsPartition = !isNew && partition.filter(StaticPartition::mustBeNew).isPresent();
   }
 
   /** Spark calls this before the job starts, for what it overwrites. */
@@ -109,15 +106,15 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   @Override
   public String newTaskTempFile(TaskAttemptContext attempt, Option<String> partition, FileNameSpec name) {
     MountedPath folder = partition.isDefined() ? output.resolve(partition.get()) : output;
-    return stage(attempt, folder, partition.getOrElse(() -> null), name);
+    return stage(attempt, folder, name);
   }
 
   @Override
   public String newTaskTempFileAbsPath(TaskAttemptContext attempt, String folder, FileNameSpec name) {
-    return stage(attempt, output.nameOnSameMount(new Path(folder), overwritten), null, name);
+    throw new IllegalArgumentException("a partition must lie in its table's folder, and " + folder + " does not");
   }
 
-  private String stage(TaskAttemptContext attempt, MountedPath folder, String partition, FileNameSpec name) {
+  private String stage(TaskAttemptContext attempt, MountedPath folder, FileNameSpec name) {
     if (manifest.isEmpty()) {
       try {
         // Not its parents: an attempt that outlives its job must fail, and not make the staging folder again.
@@ -130,7 +127,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     MountedPath staged = attemptFolder.resolve(manifest.size() + name.suffix());
     // Spark's own count starts again for each partition, and several partitions may have one folder.
     String finalName = String.format("%spart-%05d-%s-%05d%s", name.prefix(), task, jobId, manifest.size(), name.suffix());
-    manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), partition, finalName));
+    manifest.add(new Move(staged.inPactfs(), folder.inPactfs(), finalName));
     return StagedFileSystem.pathOf(staged);
   }
 
@@ -173,11 +170,6 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       Move move = moves.get(index);
       requests.add(Request.rename(sources.get(index), places.get(move.folder()) + "/" + move.name()));
     }
-    List<String> written = moves.stream().map(Move::partition).filter(Objects::nonNull).distinct().toList();
-    Optional<NewPartitions> adding = newPartitions.filter(table -> !table.missingOf(written).isEmpty());
-    String notice = output.resolve(NewPartitions.NOTICE_PREFIX + jobId).inPactfs();
-    adding.ifPresent(table -> requests.add(Request.createIfAbsent(notice)));
-    NewPartitions.heldNotice().ifPresent(held -> requests.add(Request.createIfAbsent(output.resolve(held).inPactfs())));
     if (job.getConfiguration().getBoolean("mapreduce.fileoutputcommitter.marksuccessfuljobs", true)) {
       requests.add(Request.createIfAbsent(output.resolve("_SUCCESS").inPactfs()));
     }
@@ -186,14 +178,6 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       batch.transact(requests);
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
-    }
-    if (adding.isPresent()) {
-      try {
-        adding.get().add(written, NewPartitions.NOTICE_PREFIX + jobId);
-        NewPartitions.removeNotice(output.resolve(NewPartitions.NOTICE_PREFIX + jobId), job.getConfiguration());
-      } catch (Exception error) {
-        throw new IllegalStateException("the job has committed its files; run REPAIR TABLE, and remove " + notice, error);
-      }
     }
   }
 

@@ -27,8 +27,15 @@ record StaticPartition(String folder, boolean mustBeNew) {
         .map(insert -> new StaticPartition(folderOf(insert), insert.ifPartitionNotExists()));
   }
 
+  /** Spark asks only the catalog whether a partition exists, so {@code IF NOT EXISTS} would overwrite one that only the folder has. */
+  static void checkIsNew(InsertIntoHadoopFsRelationCommand insert) {
+    if (insert.ifPartitionNotExists() && MountedPath.of(insert.outputPath()).get().resolve(folderOf(insert)).exists()) {
+      throw new IllegalArgumentException("the partition " + folderOf(insert) + " exists, so nothing is changed");
+    }
+  }
+
   /** Those into {@code output} of this thread's statement, which is a union if it has several INSERT clauses. */
-  static List<InsertIntoHadoopFsRelationCommand> runningInserts(String output) {
+  private static List<InsertIntoHadoopFsRelationCommand> runningInserts(String output) {
     return OptionConverters.toJava(SparkSession.getActiveSession())
         .map(session -> session.sparkContext().getLocalProperty(SQLExecution.EXECUTION_ID_KEY()))
         .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)))
