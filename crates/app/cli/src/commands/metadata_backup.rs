@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{BufReader, Read};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -121,6 +121,8 @@ impl MetadataBackupArgs {
 async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifest> {
     let (folder, file_name) = file.parent().zip(file.file_name()).context("it is not a file")?;
     let partial = tempfile::Builder::new().prefix(&format!("{}{PARTIAL}", file_name.display())).tempfile_in(folder)?;
+    // The lock tells `prune` that this run is alive. Some filesystems have none, and then its partial file may be removed.
+    _ = partial.as_file().try_lock();
     // If the folder is in this cluster, by whatever mount, then the rows have this name.
     partial.as_file().sync_all()?;
     let own_name = partial.path().file_name().unwrap_or_default().as_encoded_bytes();
@@ -181,8 +183,14 @@ async fn prune(
     };
     check(&folder.join(&newest.name))?;
     let files = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-    let files = files.collect::<Result<BTreeSet<_>>>()?;
+    let mut files = files.collect::<Result<BTreeSet<_>>>()?;
+    // What a living run is writing is left alone, and does not count yet.
+    let is_locked = |file: &str| {
+        File::open(folder.join(file)).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    };
+    let living = Vec::from_iter(files.extract_if(.., |file| meant_name(file).is_some() && is_locked(file)));
     let mut snapshots = client.snapshots().await?;
+    snapshots.retain(|it| !living.iter().any(|file| meant_name(file) == backup_of(&it.name)));
     snapshots.sort_by_key(|it| Reverse(it.position));
     let listed = Vec::from_iter(snapshots.iter().filter_map(|it| Some((backup_of(&it.name)?, it))));
 

@@ -349,3 +349,18 @@ fn no_quota_keeps_a_restore_from_finishing_or_a_rollback_from_being_accepted() {
     cluster.try_sh("pactfs mkdir /more").failed(1, "quota exceeded");
     assert_eq!(genome(&cluster), "precious\n");
 }
+
+#[test]
+fn a_backup_that_overtakes_a_living_one_leaves_its_partial_file() {
+    let cluster = Cluster::new();
+    let stopping =
+        "#include <signal.h>\nint fsync(int file) { static int calls; if (++calls == 2) raise(SIGSTOP); return 0; }";
+    let library = crate::exiting::preload(&cluster, stopping);
+    let printed = cluster.sh(&format!(
+        "mkdir daily; {library} pactfs admin backup daily --keep 3 >&2 & slow=$!
+        until grep -q stopped /proc/$slow/status; do sleep 0.02; done
+        partials() {{ pactfs admin backup daily --keep 3 >&2; ls daily | grep -c partial || true; }}
+        partials; kill -KILL $slow; wait $slow || true; partials"
+    ));
+    assert_eq!(printed, "1\n0\n");
+}
