@@ -222,6 +222,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [up-to-date-by-version](up-to-date-by-version.md) | Why is a job judged by versions, and what can pactfs no longer tell? |
 | [answers-of-a-proxy](answers-of-a-proxy.md) | How does a backup know that an answer is its target's own, and what mode does a file with an ACL get? |
 | [caches-only-read](caches-only-read.md) | Why can nothing be written through fsspec's caches? |
+| [whole-updates](whole-updates.md) | How does a second `import` avoid showing an end marker before its files? |
+| [spark-without-the-catalog](spark-without-the-catalog.md) | What can Spark be promised, when its catalog cannot join a commit? |
 | [untidy-input](untidy-input.md) | Which lists, reads and `batch` lines are read as they were meant, and which are refused? |
 | [first-use](first-use.md) | Do our own instructions work, for root and for an ordinary user? |
 | [fair-peers](fair-peers.md) | What is a fair comparison with Spark, MapReduce and HDFS? |

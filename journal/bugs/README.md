@@ -436,7 +436,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
 | [killed-export-leaves-half-a-file-for-good](killed-export-leaves-half-a-file-for-good.md) | A killed export left half a file for good |
 | [killed-export-stops-other-users-exports](killed-export-stops-other-users-exports.md) | A killed export stopped other users' exports |
-| [killed-overlapped-backup-displaces-a-real-one](killed-overlapped-backup-displaces-a-real-one.md) | A backup of the metadata that is overtaken and then killed frees a real one (open) |
+| [killed-overlapped-backup-displaces-a-real-one](killed-overlapped-backup-displaces-a-real-one.md) | A backup of the metadata that is overtaken and then killed frees a real one |
 | [killed-step-under-timeout-writes-on](killed-step-under-timeout-writes-on.md) | A killed step that runs under `timeout` can write on for a moment, over its retry (open) |
 | [killed-step-with-a-clean-environment-writes-on](killed-step-with-a-clean-environment-writes-on.md) | A killed step's process with no environment ran on |
 | [killed-step-writes-on-over-its-retry](killed-step-writes-on-over-its-retry.md) | A killed step wrote on over its retry |
@@ -961,18 +961,18 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-append-ignores-the-tables-group-and-copies](spark-append-ignores-the-tables-group-and-copies.md) | Files that Spark appended lacked their table's group and copies |
 | [spark-append-needs-twice-its-quota](spark-append-needs-twice-its-quota.md) | A Spark append needed twice its quota |
 | [spark-append-to-a-partition-passes-the-transactions-limit](spark-append-to-a-partition-passes-the-transactions-limit.md) | A Spark append to a partition with its own settings reached the transaction's limit early |
-| [spark-cached-query-misses-an-insert](spark-cached-query-misses-an-insert.md) | A cached Spark query misses a confirmed insert (open) |
+| [spark-cached-query-misses-an-insert](spark-cached-query-misses-an-insert.md) | A cached Spark query misses a confirmed insert |
 | [spark-cached-table-is-empty-after-overwrite](spark-cached-table-is-empty-after-overwrite.md) | A cached Spark table was empty after `saveAsTable` |
 | [spark-cannot-write-a-hive-text-table](spark-cannot-write-a-hive-text-table.md) | Spark could not write a Hive table of text |
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |
-| [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length (open) |
+| [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-filtered-query-sees-half-an-insert](spark-filtered-query-sees-half-an-insert.md) | A Spark query with a filter on a partition saw half of an INSERT |
-| [spark-insert-fails-after-its-commit](spark-insert-fails-after-its-commit.md) | A Spark insert commits and then fails, beside a dead driver's notice (open) |
+| [spark-insert-fails-after-its-commit](spark-insert-fails-after-its-commit.md) | A Spark insert commits and then fails, beside a dead driver's notice |
 | [spark-insert-waits-for-its-own-notice](spark-insert-waits-for-its-own-notice.md) | Spark's insert of a new partition waited a minute for its own notice |
-| [spark-inserts-wait-for-each-other](spark-inserts-wait-for-each-other.md) | Two Spark drivers that have cached a table wait for each other (open) |
+| [spark-inserts-wait-for-each-other](spark-inserts-wait-for-each-other.md) | Two Spark drivers that have cached a table wait for each other |
 | [spark-multi-insert-leaves-no-notice](spark-multi-insert-leaves-no-notice.md) | A Spark statement of several inserts left no notice |
 | [spark-on-max-age-reads-half-a-commit](spark-on-max-age-reads-half-a-commit.md) | Spark reads half a commit on a mount with --max-age |
 | [spark-on-max-age-waits-for-its-own-notice](spark-on-max-age-waits-for-its-own-notice.md) | Spark waited for a notice that only its mount remembered |
@@ -981,9 +981,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-overwrite-removes-a-links-target](spark-overwrite-removes-a-links-target.md) | A Spark overwrite removed what a link led to |
 | [spark-overwrites-of-new-partition-add-up](spark-overwrites-of-new-partition-add-up.md) | Two overwrites of a new partition added up |
 | [spark-pattern-reads-an-overwritten-table-as-empty](spark-pattern-reads-an-overwritten-table-as-empty.md) | A Spark pattern read an overwritten table as empty |
-| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` gets part of the new table (open) |
+| [spark-query-beside-save-as-table-gets-part-of-it](spark-query-beside-save-as-table-gets-part-of-it.md) | A Spark query beside `saveAsTable` gets part of the new table |
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
-| [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added (open) |
+| [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |

@@ -120,19 +120,8 @@ impl DestinationTree for StoredDestination {
     }
 
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
-        let small_files = match &self.origin {
-            Origin::Local(local) => read_small_files(local, folder.path.clone(), tasks.clone()).await?,
-            Origin::Snapshot { .. } => BTreeMap::new(),
-        };
-        let commit = async |files: Files| {
-            let mut change = files.change().await?;
-            change.push(self.tree.expect(&folder.path, folder.id)?);
-            for task in &tasks {
-                self.add(&mut change, &join(&folder.path, &task.name), task, small_files.get(&task.name)).await?;
-            }
-            change.commit().await
-        };
-        self.counted(self.tree.files.atomically(commit)).await
+        let small_files = self.small_files_among(folder, &tasks).await?;
+        self.counted(self.commit(folder, &tasks, &small_files)).await
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
@@ -157,13 +146,42 @@ impl StoredDestination {
         }
     }
 
+    /// As `perform`, for tasks that change only a draft, and so nothing that the user sees.
+    pub async fn perform_in_draft(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
+        Ok(self.commit(folder, &tasks, &self.small_files_among(folder, &tasks).await?).await?)
+    }
+
+    async fn small_files_among(&self, folder: &Seen, tasks: &[NameChange]) -> Result<BTreeMap<String, Bytes>> {
+        match &self.origin {
+            Origin::Local(local) => read_small_files(local, folder.path.clone(), tasks.to_vec()).await,
+            Origin::Snapshot { .. } => Ok(BTreeMap::new()),
+        }
+    }
+
+    async fn commit(
+        &self,
+        folder: &Seen,
+        tasks: &[NameChange],
+        small_files: &BTreeMap<String, Bytes>,
+    ) -> Result<(), Error> {
+        let commit = async |files: Files| {
+            let mut change = files.change().await?;
+            change.push(self.tree.expect(&folder.path, folder.id)?);
+            for task in tasks {
+                self.add(&mut change, &join(&folder.path, &task.name), task, small_files.get(&task.name)).await?;
+            }
+            change.commit().await
+        };
+        self.tree.files.atomically(commit).await
+    }
+
     /// A copy that is out of reach can be replaced, provided that the cluster stores blocks. This one is never committed.
     async fn takes_bytes(&self) -> Result<bool> {
         let probe = self.client.begin().await?;
         Ok(probe.is_stored(&probe.stage_tentatively(Bytes::from_static(&[0])).await?).await)
     }
 
-    async fn counted<T>(&self, transaction: impl Future<Output = Result<T, Error>>) -> Result<T> {
+    pub async fn counted<T>(&self, transaction: impl Future<Output = Result<T, Error>>) -> Result<T> {
         self.possible_commits.fetch_add(1, Ordering::Relaxed);
         let outcome = transaction.await;
         if outcome.as_ref().is_err_and(|error| error.kind != ErrorKind::Unknown) {

@@ -16,7 +16,7 @@
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
 //! | `drafts`, `turn`, `fence` | an export's unfinished files, and keeping two exports apart |
 //! | `storage` | the copies and coding of what comes from a snapshot |
-//! | `staging` | making a new tree appear whole |
+//! | `staging`, `update` | making a new tree appear whole, and an import's changes to an existing one |
 
 #![forbid(unsafe_code)]
 
@@ -37,6 +37,7 @@ mod storage;
 mod stored;
 mod tree;
 mod turn;
+mod update;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -64,8 +65,9 @@ use crate::storage::{floor_in, given_since, if_seen};
 use crate::stored::{StoredTree, facts};
 use crate::tree::{SourceTree, TreeFolder};
 use crate::turn::ExportTurn;
+use crate::update::Update;
 
-/// Copies a local folder to `path`. If that is new, it appears whole. Otherwise what differs is replaced, file by file.
+/// Copies a local folder to `path`. If that is new, it appears whole. Otherwise all that differs is replaced together.
 pub async fn import(
     client: &Client,
     local: &Path,
@@ -96,11 +98,12 @@ pub async fn import(
         let stamp = attribute_change(inbound.stamp(&top));
         let rest = async {
             let tally = fill(&source, inbound, &staging, unchanged).await?;
-            staging.publish(stamp).await.map(|()| tally)
+            staging.publish(path, stamp).await.map(|()| tally)
         };
         return staging.finish(rest).await;
     }
-    match mirror(&source, &inbound, false, unchanged, progress).await {
+    let update = Update::new(&inbound, format!("/update{}", local.canonicalize()?.display()));
+    match mirror(&source, &update, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
             // A refusal speaks of its own batch alone.
             let why = format!("{error:#}").replace(" Nothing was changed.", "");
@@ -109,6 +112,9 @@ pub async fn import(
             ))
             .into())
         }
+        Err(error) if update.has_drafts() => Err(error.context(format!(
+            "the import stopped, and what it has sent stays in .pactfs-draft- folders in {path} for the next run"
+        ))),
         outcome => outcome,
     }
 }
@@ -146,7 +152,7 @@ pub async fn revive_tree(
         let tally = fill(&source, inbound, &staging, Unchanged::SameBytes).await?;
         // Each request has found the snapshot by its name, so the draft may be a mixture of two.
         ensure!(named().await? == first_named, "the snapshot was deleted or replaced meanwhile; run this again");
-        staging.publish(stamp).await.map(|()| tally)
+        staging.publish(to, stamp).await.map(|()| tally)
     };
     staging.finish(rest).await
 }

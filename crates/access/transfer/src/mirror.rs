@@ -112,6 +112,9 @@ pub async fn mirror(
     let links = std::mem::take(&mut mirror.findings.lock().links);
     mirror.work_off(links).await?;
     let MirrorFindings { mut tally, mut folders, mut others_folders, .. } = mirror.findings.into_inner();
+    folders.sort_by_key(|(folder, _)| folder.path.len());
+    let delayed = Vec::from_iter(folders.extract_if(.., |(folder, _)| destination.is_delayed(&folder.path)));
+    destination.publish(delayed.into_iter().rev().collect()).await?;
     // Each of these may be refused, which must not leave our own folders closed.
     let mut stamped = Ok(());
     others_folders.sort_by_key(|(folder, _)| folder.path.len());
@@ -124,7 +127,6 @@ pub async fn mirror(
         }
     }
     folders.retain(|(folder, _)| !(is_draft && folder.path.is_empty()));
-    folders.sort_by_key(|(folder, _)| folder.path.len());
     while !folders.is_empty() {
         let deepest = folders.drain(folders.len().saturating_sub(BATCH_TASKS_MAX)..).rev();
         destination.stamp_folders(deepest.collect()).await?;
@@ -185,11 +187,12 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     async fn compare(&self, mut comparison: Box<Comparison>) -> Result<Vec<Work>> {
         let Comparison { folder, stamp, copy, will_be_stamped, names } = &mut *comparison;
         let [originals, mut copies] = names.next()?;
+        let is_draft = self.is_draft || self.destination.is_delayed(&folder.path);
         let redoes_all = self.destination.copies_unlisted_attributes();
         let differing = self.differing_lookalikes(&folder.path, &originals, &copies).await?;
         let (mut next, mut tasks) = (Vec::new(), Vec::new());
         let has_extra_copies =
-            |it: &&Facts| it.kind == Kind::File && it.storage.copies > copy.storage.copies && !self.is_draft;
+            |it: &&Facts| it.kind == Kind::File && it.storage.copies > copy.storage.copies && !is_draft;
         for (name, original) in originals {
             let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
             if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
@@ -198,7 +201,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
                     next.push(compare_below(folder, &name));
                     continue;
                 }
-                ensure!(self.is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
+                ensure!(is_draft, "{path} is a folder in the copy, but not in the original; remove one of them");
             }
             let same =
                 copy.as_ref().filter(|copy| !redoes_all && copy.looks_like(&original) && !differing.contains(&name));
@@ -212,7 +215,7 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         for (name, _) in copies.iter().filter(|(_, copy)| copy.kind == Kind::Dir) {
             self.destination.sweep(join(&folder.path, name)).await?;
         }
-        copies.retain(|name, copy| self.is_draft || self.destination.is_left_over(name, copy.kind));
+        copies.retain(|name, copy| is_draft || self.destination.is_left_over(name, copy.kind));
         tasks.extend(copies.into_iter().map(|(name, copy)| NameChange {
             name,
             replaces: Some(copy.kind),

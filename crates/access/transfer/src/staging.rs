@@ -30,9 +30,9 @@ impl DraftKind {
     }
 }
 
+#[derive(Clone)]
 pub struct StagedTree {
     files: Files,
-    destination: FsPath,
     pub parent: FsPath,
     pub folder: FsPath,
     pub draft: FsPath,
@@ -50,14 +50,31 @@ impl StagedTree {
     ) -> Result<Self> {
         let destination = destination.clone().without_final_slash();
         let (parent, name) = destination.parent().zip(destination.name()).context("/ exists already")?;
-        let folder_for = |key: &str| {
-            let hash = blake3::hash(format!("{}\0{key}", user.name).as_bytes());
-            parent.join(&format!(".pactfs-draft-{:.16}", hash.to_hex()))
-        };
+        let folder_for = |key: &str| parent.join(&private_folder_name(user, key));
         // Release 0.4.0 went by the whole path, but the parent has other paths through links, and may be renamed.
         let by_path = folder_for(destination.as_str())?;
         let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
         let has_made_parent = !files.exists(&parent).await?;
+        let draft = Self::claim_draft(files, &folder, kind, (parents, None), user).await?;
+        Ok(Self { files: files.clone(), parent, folder, draft, has_made_parent })
+    }
+
+    /// A draft for new names in `parent`, which is made only if `guard` holds. `key` tells it from the user's others there.
+    pub async fn claim_in(files: &Files, parent: FsPath, guard: Option<Op>, key: &str, user: &User) -> Result<Self> {
+        let folder = parent.join(&private_folder_name(user, key))?;
+        let draft = Self::claim_draft(files, &folder, DraftKind::Import, (&[], guard), user).await?;
+        Ok(Self { files: files.clone(), parent, folder, draft, has_made_parent: false })
+    }
+
+    /// Gives the draft in the private `folder` a new name, or makes one.
+    async fn claim_draft(
+        files: &Files,
+        folder: &FsPath,
+        kind: DraftKind,
+        (parents, guard): (&[(FsPath, Vec<Op>)], Option<Op>),
+        user: &User,
+    ) -> Result<FsPath> {
+        let parent = folder.parent().context("a draft's folder has a parent")?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |files: Files| {
             for (path, step) in parents.iter().cloned() {
@@ -66,13 +83,15 @@ impl StagedTree {
                     files.run([make].into_iter().chain(step).collect()).await?;
                 }
             }
-            files.run(vec![mkdir(&parent, None), mkdir(&folder, Some(PRIVATE))]).await?;
+            files
+                .run(guard.iter().cloned().chain([mkdir(&parent, None), mkdir(folder, Some(PRIVATE))]).collect())
+                .await?;
             // Where others may write, they could have taken the name first.
-            let stat = files.lstat(&folder).await?;
+            let stat = files.lstat(folder).await?;
             if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
                 return Ok(None);
             }
-            let earlier = files.list(&folder, Detail::Names).await?.pop();
+            let earlier = files.list(folder, Detail::Names).await?.pop();
             let found = earlier.as_ref().map_or(kind, |it| DraftKind::of(&it.name));
             let draft = folder.join(&found.new_name())?;
             match earlier {
@@ -86,7 +105,7 @@ impl StagedTree {
             let (draft, found) = claimed
                 .with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
             if found == kind {
-                return Ok(Self { files: files.clone(), destination, parent, folder, draft, has_made_parent });
+                return Ok(draft);
             }
             discard(files, draft).await.with_context(|| format!("cannot remove the earlier draft in {folder}"))?;
         }
@@ -104,14 +123,25 @@ impl StagedTree {
     }
 
     /// The top gets its attributes only now, since moving a folder takes the right to write to it.
-    pub async fn publish(&self, change: AttributeChange) -> Result<()> {
+    pub async fn publish(&self, destination: &FsPath, change: AttributeChange) -> Result<()> {
+        let destination = destination.clone().without_final_slash();
         let step = vec![
-            Op::Rename { from: self.draft.clone(), to: self.destination.clone(), replace: false },
-            Op::SetAttributes { path: self.destination.clone(), change },
+            Op::Rename { from: self.draft.clone(), to: destination.clone(), replace: false },
+            Op::SetAttributes { path: destination, change },
             Op::Remove { path: self.folder.clone(), what: Removal::EmptyFolder },
         ];
         Ok(self.files.run(step).await.map(drop)?)
     }
+
+    /// Removes whatever is left in the draft, and its folder.
+    pub async fn remove(self) -> Result<()> {
+        discard(&self.files, self.draft).await?;
+        Ok(self.files.run(vec![Op::Remove { path: self.folder, what: Removal::EmptyFolder }]).await.map(drop)?)
+    }
+}
+
+pub fn private_folder_name(user: &User, key: &str) -> String {
+    format!(".pactfs-draft-{:.16}", blake3::hash(format!("{}\0{key}", user.name).as_bytes()).to_hex())
 }
 
 /// Removes a draft name by name, so that its quota is free at the end. Its folders may have been made read-only.

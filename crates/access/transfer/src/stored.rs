@@ -1,9 +1,13 @@
 //! A tree in pactfs, as a listing shows it.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
 use pactfs_client::Files;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
+use parking_lot::RwLock;
 
 use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
@@ -13,15 +17,31 @@ use crate::tree::{SourceTree, TreeFolder, split};
 pub struct StoredTree {
     pub files: Files,
     pub top: FsPath,
+    /// The names that an [update](crate::update) is making elsewhere for now, each with where.
+    detours: Arc<RwLock<HashMap<String, FsPath>>>,
 }
 
 impl StoredTree {
     pub fn new(files: &Files, top: FsPath) -> Self {
-        Self { files: files.clone(), top }
+        Self { files: files.clone(), top, detours: Arc::default() }
     }
 
     pub fn path(&self, below: &str) -> pactfs_types::Result<FsPath> {
-        self.top.join(below)
+        self.detour_of(below).map_or_else(|| self.top.join(below), |(place, rest)| place.join(rest))
+    }
+
+    pub fn detour(&self, below: String, place: FsPath) {
+        self.detours.write().insert(below, place);
+    }
+
+    pub fn is_detoured(&self, below: &str) -> bool {
+        self.detour_of(below).is_some()
+    }
+
+    /// The detour that this path takes, and the rest of the path.
+    fn detour_of<'p>(&self, below: &'p str) -> Option<(FsPath, &'p str)> {
+        let (detours, mut ends) = (self.detours.read(), below.match_indices('/').map(|it| it.0).chain([below.len()]));
+        ends.find_map(|end| Some((detours.get(&below[..end])?.clone(), below[end..].trim_start_matches('/'))))
     }
 
     /// Fails its step unless the path still leads to `id`.

@@ -122,6 +122,14 @@ pub trait DestinationTree {
     fn copies_unlisted_attributes(&self) -> bool {
         false
     }
+    /// Whether this is a new folder that stays out of sight until [`Self::publish`]. It loses what its original lacks.
+    fn is_delayed(&self, _folder: &str) -> bool {
+        false
+    }
+    /// Shows all changes that have been held back, and stamps the delayed `folders`, which come from the bottom up.
+    async fn publish(&self, _folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
+        Ok(())
+    }
     /// For each of these files in `folder`, whether it is known to have its original's bytes.
     async fn have_same_bytes(&self, folder: &str, files: Vec<Lookalike>) -> Result<Vec<bool>>;
     /// Whether a name that the original lacks is another run's unfinished file, and so is to be removed.

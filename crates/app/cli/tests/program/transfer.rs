@@ -117,20 +117,20 @@ fn exports_of_two_moments_differ() {
 fn an_import_makes_no_hard_link_through_a_link_that_is_planted_meanwhile() {
     let cluster = Cluster::new();
     cluster.sh("echo secret | pactfs put - /closed/a; pactfs chmod 700 /closed
-        mkdir -p tree/{first,slow}; echo bytes > tree/slow/file; : > tree/first/a; ln tree/first/a tree/first/b
-        pactfs mkdir /data");
+        mkdir -p tree/{first,slow}; echo bytes > tree/slow/file; : > tree/first/a
+        pactfs import tree/first /data/first; ln tree/first/a tree/first/b; : > tree/first/c");
     // Folders and links need no datanode, so the import stops at the one file that has bytes.
     let datanodes = cluster.ps().into_iter().map(|node| node.name).filter(|name| name.starts_with("dn"));
     let datanodes = Vec::from_iter(datanodes);
     datanodes.iter().for_each(|name| cluster.pause(name).unwrap());
     let import = std::thread::scope(|scope| {
         let import = scope.spawn(|| cluster.try_sh("pactfs import tree /data"));
-        cluster.sh("until pactfs rm /data/first/a; do sleep 0.02; done; pactfs ln -s /closed/a /data/first/a");
+        cluster.sh("until pactfs ls /data/first | grep draft; do sleep 0.02; done; pactfs rm /data/first/a; pactfs ln -s /closed/a /data/first/a");
         datanodes.iter().for_each(|name| cluster.resume(name).unwrap());
         import.join().unwrap()
     });
     cluster.try_sh("pactfs cat /data/first/b").failed(1, "does not exist");
-    import.failed(3, "has been replaced");
+    import.failed(1, "has been replaced");
 }
 
 #[test]
@@ -248,11 +248,14 @@ fn an_import_that_fails_exits_1_only_if_it_has_changed_nothing() {
     let import = "pactfs --cluster ada.toml import tree /data";
     cluster.sh(&format!("mkdir tree; echo old > tree/notes; {import}; pactfs quota set --user ada --bytes 1MiB"));
     cluster.try_sh(&format!("mv large tree; {import}")).failed(1, "ada");
-    let partial =
-        cluster.try_sh(&format!("mkdir tree/below; mv tree/large tree/below; echo newer > tree/notes; {import}"));
+    let drafted =
+        cluster.try_sh(&format!("mkdir tree/below; mv tree/large tree/below; echo newer > tree/new; {import}"));
+    drafted.failed(1, "for the next run");
+    cluster.try_sh("pactfs cat /data/new").failed(1, "does not exist");
+    let partial = cluster.try_sh(&format!("chmod 600 tree/notes; {import}"));
     assert!(!partial.stderr.contains("Nothing was changed"), "{}", partial.stderr);
     partial.failed(3, "may have copied or replaced some files");
-    assert_eq!(cluster.cat("/data/notes"), b"newer\n");
+    assert_eq!(cluster.json("stat /data/notes")["mode"], 0o600);
 }
 
 #[test]
@@ -737,4 +740,21 @@ fn an_import_inherits_the_group_of_a_set_group_id_folder_unless_that_would_open_
         pactfs import tree /runs/new/tree >&2; pactfs import tree /runs/new/tree; echo x | pactfs put - /runs/new/tree/sub/late
         for name in late public private; do pactfs stat --json /runs/new/tree/sub/$name | grep -c '"group":"lab"' || true; done"#);
     assert_eq!(printed, "0 copied (0 B), 3 unchanged\n1\n1\n0\n");
+}
+
+#[test]
+fn an_update_appears_whole_and_a_later_run_reuses_what_a_failed_one_has_staged() {
+    let cluster = Cluster::new();
+    let printed = cluster.sh(r#"mkdir -p run/data; echo old > run/data/0; pactfs import run /run >&2
+        mkdir -p run/data/new; echo new > run/data/0; for n in $(seq 600); do echo $n > run/data/$n; done
+        echo x > run/data/new/x; echo y > run/data/new/gone; echo done > run/complete; echo stale > run/withdrawn
+        bad=run/data/new/deep/$(printf '\xff'); mkdir -p "$bad"
+        pactfs import run /run >&2 && exit 1
+        pactfs ls /run /run/data | grep -c 'complete\|new\|600' || true; pactfs cat /run/data/0
+        draft=$(pactfs ls /run | grep pactfs-draft); version() { pactfs stat --json $1 | grep -o '"version":"[^"]*"'; }
+        staged=$(version /run/$draft/$(pactfs ls /run/$draft)/complete)
+        rm -r run/data/new/deep run/data/new/gone run/withdrawn; pactfs import run /run >&2
+        [ "$staged" = "$(version /run/complete)" ]
+        pactfs export /run back >&2; diff -r run back; pactfs ls -R /run | grep -c pactfs-draft || true"#);
+    assert_eq!(printed, "0\nold\n0\n");
 }
