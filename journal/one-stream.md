@@ -45,4 +45,7 @@ The heartbeats' own thread sends only while the stream is late.
 
 ## Results
 
-`idle-messages` counts the TCP segments of an idle cluster for each storage node. With this change alone they fell from 45 a second to 26. The rest is the datanodes'.
+`idle-messages` counts the TCP segments of an idle cluster for each storage node. With this change alone they fell from 45 a second to 26. With the datanodes' changes too they are 12.
+
+A night on 8 workers now takes 1.02 to 1.05 messages to the scheduler for each task, and 0.9 to 1.0 from it. With 80 slots on 8 busy cores it took 1.5 each way.
+Tasks there wait for a processor, and we think that they are then reported asleep, or returned.

@@ -12,6 +12,8 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 const LOOKS_AT_ONCE: usize = 256;
+/// A folder with no more names than this is listed in the same request as other looks.
+const FEW_NAMES: u32 = 64;
 /// The bound for the folders in a tree that have been seen and not yet listed. No tree that a record holds has so many.
 const UNLISTED_BYTES_MAX: usize = 64 << 20;
 
@@ -164,12 +166,16 @@ pub(super) async fn answers(files: &impl Ask, looks: &[&Look], output: Option<&F
     for looks in looks.chunks(LOOKS_AT_ONCE) {
         let ask = |look: &&Look| match (*look).clone() {
             Look::At(path, Aspect::Note) => Op::ReadNote { path },
+            Look::At(path, Aspect::Names) => Op::List { path, after: None, limit: FEW_NAMES, detail: Detail::Names },
             Look::At(path, aspect) => Op::Stat { path, follow: aspect != Aspect::Name },
             Look::Snapshot(_) | Look::SnapshotRights(..) => Op::ListSnapshots,
         };
         for (look, answer) in looks.iter().zip(each(files, looks.iter().map(ask).collect()).await?) {
             digests.push(match (look, answer) {
                 (Look::At(path, Aspect::Tree), _) => sum_tree(files, path, output).await?,
+                (Look::At(path, _), Ok(Answer::Listing(page))) if !page.more => {
+                    sum_entries(&page.entries, output_in(output, path))
+                }
                 (Look::At(path, aspect), _) if is_listing(*aspect) => {
                     list(files, path, *aspect, output, |_| ()).await?
                 }
@@ -232,18 +238,21 @@ pub(super) async fn list(
             Some(Err(kind)) => return Ok(Thing::of(Err(&kind)).digest()),
             _ => return Err(missing()),
         };
-        for entry @ Entry { name, kind, inode, stat, note } in &page.entries {
-            visit(entry);
-            if left_out != Some(name) {
-                sum += stat.as_ref().map_or(listing_share(name, *kind), |stat| Thing::of(Ok(stat)).share(name));
-                sum += note.as_ref().filter(|note| !note.is_empty()).map_or(NOTHING, |note| hash(&(inode, note)));
-            }
-        }
+        page.entries.iter().for_each(&mut visit);
+        sum += sum_entries(&page.entries, left_out);
         after = page.entries.last().filter(|_| page.more).map(|last| last.name.clone());
         if after.is_none() {
             return Ok(sum);
         }
     }
+}
+
+fn sum_entries(entries: &[Entry], left_out: Option<&str>) -> Digest {
+    let share = |Entry { name, kind, inode, stat, note }: &Entry| {
+        stat.as_ref().map_or(listing_share(name, *kind), |stat| Thing::of(Ok(stat)).share(name))
+            + note.as_ref().filter(|note| !note.is_empty()).map_or(NOTHING, |note| hash(&(inode, note)))
+    };
+    entries.iter().filter(|entry| left_out != Some(&entry.name)).map(share).sum()
 }
 
 /// The name of `output`, if that is in `folder`.
