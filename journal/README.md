@@ -230,5 +230,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [logs-in-files](logs-in-files.md) | Where is tasks' stderr kept, and what may a job write while the namenodes are full? |
 | [identity-stages](identity-stages.md) | Must `cat` be a process, and what else could shorten the night? |
 | [one-stream](one-stream.md) | How does a task come to cost the scheduler one message each way, and an idle worker almost none? |
+| [round-trips-of-a-job](round-trips-of-a-job.md) | Where did planning and publishing wait a round trip for each item? |
+| [empty-slots](empty-slots.md) | Why did slots stand empty, how do routes reach 500 workers, and when is a slow machine's task duplicated? |
+| [grouping-files](grouping-files.md) | How do many small files share one map? |
 | [queues](queues.md) | How do priorities, preemption and GPUs fit the scheduler, and what do they cost it? |
 | [finishing-a-failed-night](finishing-a-failed-night.md) | Where do whole logs go, how are failed maps skipped, and what leads from a file to its task? |

@@ -113,6 +113,8 @@ impl World {
                     history: JOB_HISTORY,
                     resumable_for: JOB_HISTORY,
                     checkpoint_gap: Duration::from_secs(3),
+                    // Half of the schedulers have workers pass on even the smallest routes.
+                    route_bytes_sent: (host.random() % 2) as usize * pactfs_scheduler::ROUTE_BYTES_SENT,
                     timeouts,
                 };
                 Box::new(Scheduler::start(

@@ -26,6 +26,7 @@ const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for 
 const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
 const REVOKED: &str = "has been revoked; an administrator must issue a new one";
 const UNCOUNTED: &str = "a folder's quota cannot be checked until a large tree has been counted; try again shortly";
+const TOO_LARGE: &str = "MiB of metadata, as about 60,000 small files do";
 const OVER_QUOTA: &str = "quota exceeded: ";
 
 impl Error {
@@ -57,6 +58,11 @@ impl Error {
     pub fn is_namenodes_full(&self) -> bool {
         self.kind == ErrorKind::NoSpace
             && [NAMENODES_FULL, NAMENODES_FULL_FOR_REMOVAL].iter().any(|words| self.message.contains(words))
+    }
+
+    /// Whether a transaction was refused for changing too much. It would be again.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self.kind, ErrorKind::NoSpace | ErrorKind::Invalid) && self.message.contains(TOO_LARGE)
     }
 
     pub fn datanodes_full() -> Self {

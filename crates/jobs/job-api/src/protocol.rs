@@ -33,7 +33,7 @@ use crate::queues::QueueChange;
 use crate::report::{AttemptReport, JobStatus, Origin, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
-use crate::runs::{Routes, RunId};
+use crate::runs::{Routes, RoutesId, RunId};
 use crate::scripts::{ScriptOrder, ScriptRequest, ScriptResponse, ScriptUpdate};
 use crate::spec::Mistake;
 use crate::win::Win;
@@ -384,6 +384,12 @@ pub enum Order {
     Learn(Arc<Job>),
     /// Says where the job's reduces, which follow, will find their input.
     Route(JobId, Arc<Routes>),
+    /// The same, but the routes are to be fetched from the worker at the address `from`, which has them or soon will.
+    FetchRoutes {
+        job: JobId,
+        id: RoutesId,
+        from: Arc<str>,
+    },
     Run(Assignment),
     /// Stop this attempt, because another has won or the job has ended.
     Stop(AttemptId),
@@ -456,6 +462,8 @@ pub enum Input {
         path: FsPath,
         split: Option<Split>,
     },
+    /// The records of these whole files, one file after another, on stdin. Each comes with its size.
+    Files(Arc<[(FsPath, u64)]>),
     /// One line of this file, without its newline.
     Line {
         path: FsPath,
@@ -566,8 +574,8 @@ pub enum AttemptVerdict {
     Failed(String),
     /// It passed its allowance, or one of its processes was killed for memory. That is its own fault too.
     OutOfMemory(String),
-    /// Another task has left the same file in the output, so no attempt can succeed.
-    Clashed(String),
+    /// No attempt can succeed: another task has left the same file in the output, or it changes too much for one transaction.
+    Hopeless(String),
     /// Its transaction lost a conflict.
     Conflicted(Rival, String),
     /// Its transaction expired, or the filesystem was out of reach for too long.

@@ -16,5 +16,7 @@ pub struct SchedulerConfig {
     pub resumable_for: Duration,
     /// The log of batch scripts gets a checkpoint at least this often, which removes ended scripts' environments and old history.
     pub checkpoint_gap: Duration,
+    /// What it sends of one version of a job's routes, to all workers together. Further workers fetch them from each other.
+    pub route_bytes_sent: usize,
     pub timeouts: SchedulerTimeouts,
 }

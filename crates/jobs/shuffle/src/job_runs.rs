@@ -12,7 +12,7 @@ use pactfs_client::Client;
 use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
-use pactfs_job_api::runs::{Generation, RunId};
+use pactfs_job_api::runs::{Generation, Routes, RunId};
 use pactfs_job_api::win::Win;
 use pactfs_records::{Partition, RunIndex};
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ pub(crate) struct JobRuns {
     /// runs, so none would be gained by evicting. Locked by whoever fetches more, since many reduces ask at once.
     saved_indexes: tokio::sync::Mutex<FxHashMap<RunId, (RunIndex, OwnedSemaphorePermit)>>,
     cache_memory: Arc<Semaphore>,
+    /// The last two versions that this worker was given, for the workers that are told to fetch them here.
+    pub routes: Mutex<[Option<Arc<Routes>>; 2]>,
 }
 
 #[derive(Clone)]
@@ -71,6 +73,7 @@ impl JobRuns {
         let (entries, saved_indexes) = Default::default();
         Self {
             host: host.clone(),
+            routes: Mutex::default(),
             job: Mutex::new(job),
             client: Mutex::new(client),
             entries,

@@ -16,12 +16,12 @@ use pactfs_host::{Host, Listener, Network, Task};
 use pactfs_job_api::job::{Job, JobId};
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{self, HeldRuns};
-use pactfs_job_api::runs::{Holder, RunId, Starved};
+use pactfs_job_api::runs::{Holder, Routes, RoutesId, RunId, Starved};
 use pactfs_job_api::win::Win;
 use pactfs_net::{Call, CallError, Channel, Reply, serve};
 use pactfs_records::{Partition, Sorter};
 use pactfs_types::delegation::JobSecret;
-use pactfs_types::{Formats, NodeName, Role, wire};
+use pactfs_types::{Backoff, Formats, NodeName, Role, wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ pub(crate) const FETCH_BYTES_MAX: u64 = 4 << 20;
 const CHANNELS_MAX: usize = 1024;
 /// How long a call to a holder may take. By then the detour has been tried for at least half as long.
 const CALL_TIME_MAX: Duration = Duration::from_secs(60);
+const ROUTES_BACKOFF: Backoff = Backoff { first: Duration::from_millis(4), max: Duration::from_millis(100) };
 /// An inventory must fit one frame. Samples beyond this are left out, which can only make a sort's parts less even.
 const INVENTORY_SAMPLE_BYTES_MAX: usize = 8 << 20;
 
@@ -61,6 +62,8 @@ enum Request {
     Relay { row: Vec<Holder>, slice: Vec<Partition>, nth: usize, enclosed_max: u64 },
     /// The answer's body is these ranges, one after another.
     Read(Vec<(RunId, Range<u64>)>),
+    /// The answer's body is the job's routes.
+    Routes(RoutesId),
 }
 
 /// Holds this worker's runs, serves them to reduces, and fetches other workers' runs.
@@ -211,6 +214,10 @@ impl ShuffleStore {
                 Err("that is too much for one request".to_owned())
             }
             Request::Read(ranges) => Ok((Vec::new(), join(self.job_runs(job)?.read(ranges).await?))),
+            Request::Routes(id) => {
+                let routes = self.job_runs(job)?.routes.lock().iter().flatten().find(|routes| routes.id == id).cloned();
+                Ok((Vec::new(), wire::encode(&routes.ok_or("it has not got them")?)))
+            }
         }
     }
 
@@ -246,7 +253,7 @@ impl ShuffleStore {
             return self.job_runs(job)?.cut(&holder.runs, partitions.to_vec(), enclosed_max).await;
         }
         let request = Request::Cut { runs: holder.runs.clone(), partitions: partitions.to_vec(), enclosed_max };
-        let (list, body) = self.call(holder, job, request).await?;
+        let (list, body) = self.call(&holder.addr, job, request).await?;
         let cuts = Cut::unpack(list, body)?.into_iter().collect::<Option<Vec<_>>>();
         cuts.filter(|cuts| cuts.len() == partitions.len()).ok_or_else(|| "it left out a partition".to_owned())
     }
@@ -264,7 +271,7 @@ impl ShuffleStore {
             return self.relay(job, row, slice, nth, enclosed_max).await;
         }
         let request = Request::Relay { row: row.to_vec(), slice: slice.to_vec(), nth, enclosed_max };
-        let (list, body) = self.call(relay, job, request).await?;
+        let (list, body) = self.call(&relay.addr, job, request).await?;
         Some(Cut::unpack(list, body)?).filter(|cuts| cuts.len() == row.len()).ok_or("it left out a holder".to_owned())
     }
 
@@ -278,11 +285,39 @@ impl ShuffleStore {
         if holder.name == self.name {
             return self.job_runs(job)?.read(ranges.to_vec()).await;
         }
-        let (_, mut body) = self.call(holder, job, Request::Read(ranges.to_vec())).await?;
+        let (_, mut body) = self.call(&holder.addr, job, Request::Read(ranges.to_vec())).await?;
         if body.len() as u64 != total_bytes(ranges) {
             return Err("it sent the wrong number of bytes".to_owned());
         }
         Ok(ranges.iter().map(|(_, bytes)| body.split_to(length(bytes) as usize)).collect())
+    }
+
+    /// Keeps a job's routes, for other workers to fetch.
+    pub fn keep_routes(&self, job: JobId, routes: &Arc<Routes>) {
+        if let Ok(job_runs) = self.job_runs(job) {
+            let mut kept = job_runs.routes.lock();
+            *kept = [Some(routes.clone()), kept[0].take()];
+        }
+    }
+
+    /// Fetches a job's routes from the worker at `addr`, and keeps them. That worker may still be fetching them itself.
+    pub async fn fetch_routes(&self, job: JobId, id: RoutesId, addr: &str) -> Result<Arc<Routes>, Starved> {
+        let fetch = async {
+            let mut gap = ROUTES_BACKOFF.first;
+            loop {
+                self.job_runs(job)?;
+                if let Ok((_, body)) = self.call(addr, job, Request::Routes(id)).await {
+                    return wire::decode::<Arc<Routes>>(&body).map_err(|error| error.to_string());
+                }
+                self.host.sleep(gap).await;
+                gap = ROUTES_BACKOFF.after(gap);
+            }
+        };
+        let routes = self.detours.patiently(1, fetch).await;
+        let routes = routes
+            .map_err(|why| Starved(format!("could not learn from the worker at {addr} where its input is: {why}")))?;
+        self.keep_routes(job, &routes);
+        Ok(routes)
     }
 
     /// Where to begin among `count` requests, so that a job's reduces do not all queue at the same few holders.
@@ -290,9 +325,9 @@ impl ShuffleStore {
         self.host.random() as usize % count.max(1)
     }
 
-    async fn call(&self, holder: &Holder, job: JobId, request: Request) -> Result<(CutList, Bytes), String> {
+    async fn call(&self, addr: &str, job: JobId, request: Request) -> Result<(CutList, Bytes), String> {
         let request = (job, self.job_runs(job)?.job().warrant().secret, request);
-        let (channel, asked) = (self.channel(&holder.addr), self.host.now());
+        let (channel, asked) = (self.channel(addr), self.host.now());
         let mut answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
         if matches!(answer, Err(CallError::Closed)) {
             answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;

@@ -6,11 +6,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use pactfs_client::Client;
 use pactfs_job_api::job::{JobId, Submitter};
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, News, Order, Orders, Request, Response};
-use pactfs_job_api::runs::Routes;
+use pactfs_job_api::protocol::{
+    Assignment, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, Input, News, Order, Orders,
+    Request, Response,
+};
+use pactfs_job_api::runs::{Routes, Starved};
 use pactfs_job_api::scripts::ScriptOrder;
 use pactfs_job_api::worker_stream::{StreamEvent, WorkerStream};
 use rustc_hash::FxHashMap;
@@ -27,6 +32,9 @@ const SESSION_KEPT: Duration = Duration::from_secs(30);
 
 const DRAIN_PAUSE: Duration = Duration::from_millis(200);
 
+/// A job's routes, which may be on their way from another worker.
+type PendingRoutes = Shared<BoxFuture<'static, Result<Arc<Routes>, Starved>>>;
+
 /// Takes the scheduler's orders.
 pub(crate) struct OrderDispatcher {
     context: Arc<WorkerContext>,
@@ -34,7 +42,7 @@ pub(crate) struct OrderDispatcher {
     scripts: Option<ScriptRunner>,
     pulse: Arc<Pulse>,
     jobs: FxHashMap<JobId, Arc<LocalJob>>,
-    routes: FxHashMap<JobId, Arc<Routes>>,
+    routes: FxHashMap<JobId, PendingRoutes>,
     /// Each with the last time at which it had a job.
     submitters: FxHashMap<Submitter, (Client, pactfs_host::Instant)>,
 }
@@ -141,16 +149,25 @@ impl OrderDispatcher {
                 self.jobs
                     .insert(job.id, Arc::new(LocalJob { job, client, folder, earlier_rounds, placement, snapshot }));
             }
-            Order::Route(job, routes) => _ = self.routes.insert(job, routes),
+            Order::Route(job, routes) => {
+                self.context.shuffle_store.keep_routes(job, &routes);
+                self.routes.insert(job, std::future::ready(Ok(routes)).boxed().shared());
+            }
+            Order::FetchRoutes { job, id, from } => {
+                let store = self.context.shuffle_store.clone();
+                let fetching = async move { store.fetch_routes(job, id, &from).await }.boxed().shared();
+                // Other workers may be waiting for them, even if our own reduces are stopped.
+                self.context.host.detach(fetching.clone().map(drop));
+                self.routes.insert(job, fetching);
+            }
             Order::Run(assignment) => {
                 let Some(job) = self.jobs.get(&assignment.attempt.job) else {
                     return tracing::error!(job = %assignment.attempt.job, "told to run a task of an unknown job");
                 };
                 let stop = self.context.held_attempts.hold(assignment.attempt);
-                let routes = self.routes.get(&job.job.id).cloned();
-                self.context
-                    .host
-                    .detach(RunningAttempt::new(self.context.clone(), job.clone(), assignment, routes).run(stop));
+                let routes =
+                    self.routes.get(&job.job.id).filter(|_| matches!(assignment.input, Input::Shuffle)).cloned();
+                self.context.host.detach(run_attempt(self.context.clone(), job.clone(), assignment, routes, stop));
             }
             Order::Script(ScriptOrder::Run(run)) => match &mut self.scripts {
                 Some(scripts) => scripts.start(run),
@@ -182,6 +199,28 @@ impl OrderDispatcher {
         self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
         self.scripts.iter_mut().for_each(ScriptRunner::tidy);
         self.context.runner.processes().inspect(|processes| processes.supervisors.dismiss_unused());
+    }
+}
+
+/// A reduce first waits for its routes.
+async fn run_attempt(
+    context: Arc<WorkerContext>,
+    job: Arc<LocalJob>,
+    assignment: Assignment,
+    routes: Option<PendingRoutes>,
+    stop: impl Future<Output = ()>,
+) {
+    let mut stop = std::pin::pin!(stop);
+    let routes = tokio::select! {
+        biased;
+        routes = OptionFuture::from(routes) => routes.transpose().map_err(AttemptVerdict::Starved),
+        () = &mut stop => Err(AttemptVerdict::Stopped),
+    };
+    match routes {
+        Ok(routes) => RunningAttempt::new(context, job, assignment, routes).run(stop).await,
+        Err(verdict) => {
+            context.held_attempts.report(assignment.attempt.id, AttemptProgress::Ended(Arc::new(Ending::bare(verdict))))
+        }
     }
 }
 

@@ -15,8 +15,8 @@ pub(crate) enum AttemptError {
     /// The task itself failed.
     Failed(String),
     OutOfMemory(String),
-    /// It left a file in the output under a name that another task has used.
-    Clashed(String),
+    /// Another attempt would fail in the same way, as when it left a file in the output under a name that another task has used.
+    Hopeless(String),
     /// Its transaction lost a conflict, to this writer if that is known.
     Conflicted(String, Option<Writer>),
     /// Its transaction expired, or the filesystem was out of reach for too long.
@@ -41,6 +41,10 @@ impl From<Error> for AttemptError {
             ErrorKind::Expired | ErrorKind::Unavailable => Self::CutShort(format!("was cut short: {error}")),
             _ if error.is_namenodes_full() => Self::CutShort(format!("was cut short: {error}")),
             _ if error.is_datanodes_full() => Self::NoRoom(format!("was cut short: {error}")),
+            _ if error.is_too_large() => Self::Hopeless(String::from(
+                "changed more than the 24 MiB of metadata that one transaction may, as about 60,000 small files do, so it is not tried again; \
+                 have it leave fewer files, as with `tar`, or divide its work among more tasks",
+            )),
             _ => Self::Failed(format!("met an error: {error}")),
         }
     }

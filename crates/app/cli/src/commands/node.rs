@@ -530,6 +530,7 @@ impl NodeBase {
             roster: self.config.roster.clone(),
             history: flags.job_history,
             resumable_for: flags.resumable_for,
+            route_bytes_sent: pactfs_scheduler::ROUTE_BYTES_SENT,
             checkpoint_gap: Duration::from_secs(3600),
             timeouts: self.config.timeouts.check()?.scheduling,
         };

@@ -13,7 +13,7 @@ use pactfs_records::KeySample;
 use serde::{Deserialize, Serialize};
 
 pub use self::grid::Grid;
-pub use self::routes::{Holder, Routes, RunId};
+pub use self::routes::{Holder, Routes, RoutesId, RunId};
 
 /// Work that took longer is protected by saving runs: a map's own, or all of them once the reduces have run this long.
 pub const UNSAVED_WORK_MAX: Duration = Duration::from_secs(30);

@@ -57,6 +57,9 @@ pub struct Spec {
     pub allow_missing_eof: bool,
     #[serde(with = "Since::<4>")]
     pub queue: Option<String>,
+    /// Whether small files share a map, up to `split_bytes`.
+    #[serde(with = "Since::<8>")]
+    pub group_files: bool,
 }
 
 /// How a job's input files are divided among its maps.
@@ -185,7 +188,9 @@ impl Spec {
 
     /// The oldest format that can store it.
     pub fn oldest_format(&self) -> Format {
-        if self.queue.is_some() || self.programs().any(|it| !it.counted.is_empty() || !it.logs.is_empty()) {
+        if self.group_files {
+            Format(8)
+        } else if self.queue.is_some() || self.programs().any(|it| !it.counted.is_empty() || !it.logs.is_empty()) {
             Format(4)
         } else if self.owns_data() || self.keep_replaced.is_some() || self.allow_missing_eof {
             Format(2)

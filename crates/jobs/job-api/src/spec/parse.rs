@@ -33,6 +33,10 @@ struct WrittenSpec {
     #[serde(default)]
     format: InputFormat,
     split: Option<Spanned<toml::Value>>,
+    // Gives one map many small files, which cut 1,000 files from 1,000 maps to one. Off, since such a map has no `$PACTFS_INPUT`.
+    // Turn it on for many files far smaller than `split`. See journal/grouping-files.md.
+    #[serde(default, with = "Since::<8>")]
+    group_files: Option<Spanned<bool>>,
     // Takes BGZF with no end-of-file block; there is no gain to measure. Off, since a file whose writer was killed looks
     // the same. Turn it on for a sequencer that writes none. See journal/untidy-input.md.
     #[serde(default)]
@@ -175,7 +179,14 @@ impl SpecSource {
             return self
                 .mistake(&combine.command, "[combine] has the `logs` and `resources` of [map]; give them there");
         }
+        let group_files = written.group_files.as_ref().filter(|it| *it.get_ref());
+        if let Some(key) = group_files
+            && matches!(written.format, InputFormat::Files | InputFormat::Bytes | InputFormat::EachLine)
+        {
+            return self.mistake(key, "`group_files` works only with the formats lines, fastq and fastq-interleaved");
+        }
         Ok(Spec {
+            group_files: group_files.is_some(),
             name: name.clone(),
             input: written.input.get_ref().iter().map(|input| self.input(input)).collect::<Result<_, _>>()?,
             format: written.format,

@@ -159,6 +159,7 @@ impl Active {
             contact: Mutex::new(Contact { lease_seen: host.now(), stall_ended: host.now(), worker_called: host.now() }),
             term_ended: term_guard.0.clone(),
         });
+        active.step(|board| board.route_bytes_sent = config.route_bytes_sent);
         active.step(|board| drained.into_iter().for_each(|worker| board.set_drained(worker, true)));
         active.step(|board| queues.into_iter().for_each(|(name, queue)| board.shares.set_queue(&name, queue)));
         inherited.into_iter().for_each(|job| active.admit(job));

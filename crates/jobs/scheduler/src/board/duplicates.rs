@@ -17,6 +17,8 @@ use crate::progress::queue::Next;
 
 /// More attempts than this are searched less often, so that the search costs the same on a cluster of any size.
 const ATTEMPTS_PER_TICK: usize = 4096;
+/// A worker that is so much slower than the others gets no duplicates in its slots.
+const SLOW_PACE_MIN: f64 = 1.5;
 
 impl Board {
     pub(super) fn duplicate_stragglers(&mut self) {
@@ -59,8 +61,13 @@ impl Board {
             return true;
         }
         let asleep_for = live.asleep_since.map(|since| now - since);
-        let candidate =
-            StragglerCandidate { elapsed: now - live.since, asleep_for, size: job.size(task, live.moved_bytes) };
+        let workers_pace = if slots_to_spare { self.fleet.workers[&live.worker].health.pace(now) } else { 1.0 };
+        let candidate = StragglerCandidate {
+            elapsed: now - live.since,
+            asleep_for,
+            size: job.size(task, live.moved_bytes),
+            workers_pace,
+        };
         let (tasks_done, tasks) = job.tasks_done_of(task.stage);
         job.pace(task.stage).is_overdue(&candidate, tasks_done, tasks, self.slowdown.factor(), slots_to_spare)
     }
@@ -88,7 +95,10 @@ impl Board {
             let holds = |name: &NodeName| self.vacancies.of(*name).is_some_and(|vacancy| vacancy.holds(needs));
             let mut free =
                 self.vacancies.admitting(needs).take_while(|name| !has_first_attempts_waiting && holds(name));
-            let is_well = |name: NodeName| self.fleet.workers[&name].health.sickness.is_none();
+            let is_well = |name: NodeName| {
+                let health = &self.fleet.workers[&name].health;
+                health.sickness.is_none() && health.pace(self.now.instant) < SLOW_PACE_MIN
+            };
             free.find(|&name| is_rivals(name) == beside_rival && is_well(name) && eligibility.allows(name))
         };
         if let Some(worker) = in_free_slot(false) {

@@ -74,7 +74,7 @@ impl AttemptFate {
             | AttemptVerdict::Recomputed(_)
             | AttemptVerdict::Beaten(_)
             | AttemptVerdict::Stopped => Self::new(AttemptOutcome::Superseded, "another attempt won"),
-            AttemptVerdict::Failed(why) | AttemptVerdict::Clashed(why) => Self::new(AttemptOutcome::Failed, why),
+            AttemptVerdict::Failed(why) | AttemptVerdict::Hopeless(why) => Self::new(AttemptOutcome::Failed, why),
             AttemptVerdict::OutOfMemory(why) => Self::out_of_memory(why),
             AttemptVerdict::Conflicted(rival, why) => Self::conflicted(*rival, why),
             AttemptVerdict::CutShort(why) => Self::interrupted(Interruption::Filesystem, why),

@@ -92,6 +92,8 @@ pub(crate) struct Board {
     pub scripts: Scripts,
     pub shares: Shares,
     pub queue_door: QueueDoor,
+    /// See [`SchedulerConfig`](crate::SchedulerConfig).
+    pub route_bytes_sent: usize,
     vacancies: Vacancies,
     reservations: WorkerReservations,
     /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
@@ -138,6 +140,7 @@ impl Board {
             scripts: Scripts::default(),
             shares: Shares::default(),
             queue_door: QueueDoor::default(),
+            route_bytes_sent: crate::ROUTE_BYTES_SENT,
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
             changed_workers: Vec::new(),

@@ -190,15 +190,16 @@ impl Board {
     ) {
         self.serial += 1;
         let allowance = self.allowance(&self.jobs[&id], task);
-        let routes = (task.stage == Stage::Reduce).then(|| self.routes(id));
+        self.remind(name, id);
+        if task.stage == Stage::Reduce {
+            self.send_routes(id, name);
+        }
         let job = self.jobs.get_mut(&id).expect("the caller found it");
         let worker = self.fleet.workers.get_mut(&name).expect("the caller found it");
         let (number, generation) = (job.next_number(task), job.job.generation);
         let local = task.stage == Stage::Map && job.is_local(task, &worker.host);
         let attempt_id = AttemptId(self.term, self.serial);
         let attempt = Attempt { id: attempt_id, job: id, generation, task, number, duplicate, spare, local, allowance };
-        worker.teach(&job.job);
-        routes.into_iter().for_each(|routes| worker.route(id, routes));
         worker.order(Order::Run(Assignment {
             attempt,
             input: job.input(task),

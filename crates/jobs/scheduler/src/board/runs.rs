@@ -68,9 +68,29 @@ impl Board {
         self.review_runs(id);
     }
 
-    /// For a reduce that is about to be handed out. Saved runs that have lost their holder get another first: one of the
+    /// For a reduce that is about to be handed out. A worker gets the routes once, however many reduces it runs.
+    pub(super) fn send_routes(&mut self, id: JobId, name: NodeName) {
+        let (routes, bytes_sent_max) = (self.routes(id), self.route_bytes_sent);
+        if self.worker(name).note_routes(id, Arc::downgrade(&routes)) {
+            let parent = self.job(id).route_tree.add(name, &routes, bytes_sent_max);
+            let parent = parent.and_then(|parent| self.fleet.workers.get(&parent)).filter(|it| it.is_working());
+            let order = match parent {
+                Some(parent) => Order::FetchRoutes { job: id, id: routes.id, from: parent.addr.clone() },
+                None => Order::Route(id, routes),
+            };
+            self.worker(name).order(order);
+        }
+    }
+
+    /// A reduce on that worker has lacked its input, and perhaps its routes.
+    pub(super) fn give_up_route_tree(&mut self, id: JobId, name: NodeName) {
+        self.job(id).route_tree.is_given_up = true;
+        self.worker(name).forget_routes(id);
+    }
+
+    /// Saved runs that have lost their holder get another first: one of the
     /// job's own if they are enough, since reduces call those anyway.
-    pub(super) fn routes(&mut self, id: JobId) -> Arc<Routes> {
+    fn routes(&mut self, id: JobId) -> Arc<Routes> {
         let orphans = self.jobs[&id].runs.orphans();
         if !orphans.is_empty() {
             let is_working = |name: &NodeName| self.fleet.workers[name].is_working();

@@ -17,6 +17,8 @@ use crate::progress::{JobPhase, JobProgress};
 
 /// Tasks that run for longer cannot end faster than the coordinator commits, and may spend long in uploading.
 const SHORT_TASK_MAX: Duration = Duration::from_secs(10);
+/// A task that waits behind one this brief gets its slot before its worker would return it.
+const BRIEF_TASK_MAX: Duration = Duration::from_millis(300);
 
 impl Board {
     /// Takes one message of a worker's, which has had `received` of ours. Returns nothing if its enrolment has ended.
@@ -162,7 +164,8 @@ impl Board {
                 let line = line_of(task, win).filter(|(winner, _)| !self.live.contains_key(winner));
                 self.job(job).note_winner(line);
             }
-            AttemptVerdict::Clashed(why) => self.change_job(job, |job| job.fail_task(task, why)),
+            AttemptVerdict::Hopeless(why) => self.change_job(job, |job| job.fail_task(task, why)),
+            AttemptVerdict::Starved(_) => self.give_up_route_tree(job, worker),
             AttemptVerdict::Mismatched(_) => self.change_job(job, |job| job.note_failed_recomputation(task.index)),
             _ => {}
         }
@@ -186,6 +189,9 @@ impl Board {
                 job.last_commit = Some(now);
                 health.note_commit();
                 is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
+                if let Some(lateness) = lateness.filter(|_| is_slow.is_some()) {
+                    health.note_lateness(lateness / self.slowdown.factor(), now);
+                }
                 if health.sickness.is_none() {
                     job.note_pace(task, *duration, usage.moved_bytes);
                 }
@@ -209,8 +215,13 @@ impl Board {
     }
 
     fn note_exit(&mut self, id: AttemptId) {
-        if self.live[&id].needs_slot {
-            self.worker(self.live[&id].worker).note_exit();
+        let (live, now) = (&self.live[&id], self.now.instant);
+        if live.needs_slot {
+            let job = &self.jobs[&live.attempt.job];
+            // Near the end of a stage, a task that waited on this worker might have started sooner on another.
+            let is_brief =
+                live.started && now - live.since <= BRIEF_TASK_MAX && job.waiting_count() >= job.live_attempts;
+            self.worker(live.worker).note_exit(is_brief);
             self.release_slot(id);
         }
     }

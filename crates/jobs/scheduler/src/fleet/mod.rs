@@ -81,6 +81,8 @@ pub(crate) struct EnrolledWorker {
     pub outbox: Outbox,
     /// About how many commands exited in the last quarter of a second.
     recent_exits: f32,
+    /// Those of them that were brief, while their job had many more tasks to start.
+    recent_brief_exits: f32,
     /// Each with the routes that it was last sent.
     known_jobs: FxHashMap<JobId, Weak<Routes>>,
 }
@@ -161,6 +163,7 @@ impl Fleet {
         self.workers.values().for_each(|worker| census.count(&worker.health, now));
         for worker in self.workers.values_mut() {
             worker.recent_exits *= EXITS_DECAY;
+            worker.recent_brief_exits *= EXITS_DECAY;
             worker.liveness.tick();
             let former = worker.health.sickness;
             worker.health.diagnose(&census, now);
@@ -214,6 +217,7 @@ impl EnrolledWorker {
             has_inherited: false,
             outbox: Outbox::default(),
             recent_exits: 0.0,
+            recent_brief_exits: 0.0,
             known_jobs: FxHashMap::default(),
         }
     }
@@ -247,7 +251,9 @@ impl EnrolledWorker {
         let (slots, taken) = (self.capacity.cores, self.held + reserved.unwrap_or_default());
         // A worker whose slots turn over quickly also holds attempts that wait with their input fetched, so that no slot
         // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
-        let ahead = if reserved.is_some() || !may_hold_ahead { 0 } else { slots.min((self.recent_exits / 2.0) as u32) };
+        // Brief tasks count twice. If they spend most of their time fetching input, their rate understates what the slots can do.
+        let turnover = ((self.recent_exits + self.recent_brief_exits) / 2.0) as u32;
+        let ahead = if reserved.is_some() || !may_hold_ahead { 0 } else { slots.min(turnover) };
         // A slow worker runs one small task at a time, which is enough to show when it has recovered.
         let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
         let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
@@ -309,13 +315,14 @@ impl EnrolledWorker {
         self.health.sickness == Some(WorkerSickness::DiskHangs)
     }
 
-    pub fn note_exit(&mut self) {
+    pub fn note_exit(&mut self, is_brief: bool) {
         self.recent_exits += 1.0;
+        self.recent_brief_exits += f32::from(is_brief);
     }
 
     /// It returned an attempt, so its slots have stopped turning over.
     pub fn note_return(&mut self) {
-        self.recent_exits = 0.0;
+        (self.recent_exits, self.recent_brief_exits) = (0.0, 0.0);
     }
 
     pub fn teach(&mut self, job: &Arc<Job>) {
@@ -325,13 +332,13 @@ impl EnrolledWorker {
         }
     }
 
-    /// Sends the routes of a job that it knows, unless it has them already. So it gets them once, however many reduces
-    /// it runs.
-    pub fn route(&mut self, job: JobId, routes: Arc<Routes>) {
-        let sent = Arc::downgrade(&routes);
-        if !self.known_jobs.insert(job, sent.clone()).is_some_and(|former| former.ptr_eq(&sent)) {
-            self.order(Order::Route(job, routes));
-        }
+    /// Notes that it is to have these routes of a job that it knows. Returns false if it has been given them already.
+    pub fn note_routes(&mut self, job: JobId, routes: Weak<Routes>) -> bool {
+        !self.known_jobs.insert(job, routes.clone()).is_some_and(|former| former.ptr_eq(&routes))
+    }
+
+    pub fn forget_routes(&mut self, job: JobId) {
+        self.known_jobs.entry(job).and_modify(|routes| *routes = Weak::new());
     }
 
     pub fn order(&mut self, order: Order) {

@@ -7,16 +7,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use pactfs_job_api::job::AttemptId;
-use pactfs_job_api::protocol::Order;
+use pactfs_job_api::protocol::{Assignment, Input, Order};
 use pactfs_job_api::scripts::ScriptOrder;
 use pactfs_types::wire;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 
 const ORDERS_AT_ONCE_MAX: usize = 64;
-/// A job's routes name every map's run, and a message must fit one frame.
-const RUNS_NAMED_AT_ONCE: usize = 100_000;
-const NAMED_RUN_BYTES: usize = 64;
+/// Routes, scripts and lists of files can be large, and a message must fit one frame.
+const BYTES_AT_ONCE: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -77,13 +76,16 @@ impl Outbox {
 
     /// The orders and the confirmations of the next message.
     pub fn take(&mut self) -> (Vec<Order>, Vec<AttemptId>) {
-        let mut runs_named = 0;
+        let mut bytes = 0;
         let has_room = |order: &&Order| {
-            let had_room = runs_named < RUNS_NAMED_AT_ONCE;
-            runs_named += match order {
-                Order::Route(_, routes) => routes.holders.iter().map(|holder| holder.runs.len()).sum(),
-                Order::Save { runs, .. } => runs.len(),
-                Order::Script(order @ ScriptOrder::Run(_)) => wire::encode(order).len() / NAMED_RUN_BYTES,
+            let had_room = bytes < BYTES_AT_ONCE;
+            bytes += match order {
+                Order::Route(_, routes) => routes.about_bytes,
+                Order::Save { runs, .. } => size_of_val(&runs[..]),
+                Order::Run(Assignment { input: Input::Files(files), .. }) => {
+                    files.iter().map(|it| it.0.as_str().len()).sum()
+                }
+                Order::Script(order @ ScriptOrder::Run(_)) => wire::encode(order).len(),
                 _ => 0,
             };
             had_room

@@ -31,24 +31,26 @@ pub(crate) struct Origins {
 pub(crate) struct MappedFile {
     pub path: FsPath,
     pub inode: InodeId,
-    /// The words for each of its maps' parts.
+    /// The words for each of its maps' parts. There are none if it shares the map of the file before it.
     parts: Vec<String>,
 }
 
 impl Ledger {
     /// Of a job that has not been retired.
     pub async fn read_origins(&self, job: &Job, maps: &[MapTask]) -> Result<Origins> {
-        let file = |maps: &[MapTask]| MappedFile {
-            path: maps[0].path.clone(),
-            inode: maps[0].inode,
-            parts: maps.iter().map(MapTask::describe_part).collect(),
-        };
+        let mut files = Vec::new();
+        for maps in maps.chunk_by(|a, b| a.path == b.path) {
+            let parts = maps.iter().map(MapTask::describe_part).collect();
+            files.push(MappedFile { path: maps[0].path.clone(), inode: maps[0].inode, parts });
+            let further = maps[0].further_files().iter();
+            files.extend(further.map(|it| MappedFile { path: it.path.clone(), inode: it.inode, parts: Vec::new() }));
+        }
         Ok(Origins {
             transactions: read_transactions(&self.client, job, maps.len() as u32).await?,
             commands: Stage::ALL.map(|stage| job.spec.program(stage).map(|program| program.command.clone())),
             input: job.spec.input.clone(),
             pinned_at: job.pinned_at.unwrap_or_default(),
-            files: maps.chunk_by(|a, b| a.path == b.path).map(file).collect(),
+            files,
         })
     }
 
@@ -74,18 +76,19 @@ impl Origins {
     /// A map's input, or else the job's. Each path comes with the words that go before it.
     pub fn inputs(&self, task: Option<TaskId>) -> Vec<(&str, &FsPath)> {
         match self.part_for(task) {
-            Some((part, file)) => vec![(part, &file.path)],
+            Some((part, files)) => files.iter().map(|file| (part, &file.path)).collect(),
             None => self.input.iter().map(|path| ("", path)).collect(),
         }
     }
 
     /// The files that those inputs stood for.
     pub fn files(&self, task: Option<TaskId>) -> &[MappedFile] {
-        self.part_for(task).map_or(&self.files, |(_, file)| std::slice::from_ref(file))
+        self.part_for(task).map_or(&self.files, |(_, files)| files)
     }
 
-    fn part_for(&self, task: Option<TaskId>) -> Option<(&str, &MappedFile)> {
-        let mut all = self.files.iter().flat_map(|file| file.parts.iter().map(move |part| (&part[..], file)));
+    fn part_for(&self, task: Option<TaskId>) -> Option<(&str, &[MappedFile])> {
+        let groups = self.files.chunk_by(|_, next| next.parts.is_empty());
+        let mut all = groups.flat_map(|files| files[0].parts.iter().map(move |part| (&part[..], files)));
         all.nth(task.filter(|task| task.stage == Stage::Map)?.index as usize)
     }
 }

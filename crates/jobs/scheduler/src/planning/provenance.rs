@@ -18,7 +18,7 @@ use pactfs_types::{ErrorKind, FsPath, InodeId, Position, Result, wire};
 use serde::{Deserialize, Serialize};
 
 use super::inputs::InputFiles;
-use super::splits::{InputPart, MapTask};
+use super::splits::{GroupedFile, InputPart, MapTask};
 
 const STATS_AT_ONCE: usize = 256;
 
@@ -57,6 +57,7 @@ pub(crate) struct Manifest {
 struct InputFile {
     path: FsPath,
     inode: InodeId,
+    /// Zero if it shares the task of the file before it.
     tasks: u32,
     /// A hash of its tasks' lines, if they have any.
     lines: u64,
@@ -115,13 +116,15 @@ impl Provenance {
 
 impl Manifest {
     pub fn new(job: JobId, pinned_at: Position, inputs: &InputFiles, maps: &[MapTask]) -> Self {
-        let files = maps.chunk_by(|a, b| a.path == b.path).map(|tasks| {
+        let files = maps.chunk_by(|a, b| a.path == b.path).flat_map(|tasks| {
             let lines = tasks.iter().fold(0, |hash, task| match &task.part {
                 InputPart::Line(line) => xxhash_rust::xxh3::xxh3_64_with_seed(line, hash),
-                InputPart::Name | InputPart::Split(_) => hash,
+                InputPart::Name | InputPart::Split(_) | InputPart::Group(_) => hash,
             });
             let path = tasks[0].path.clone();
-            InputFile { inode: inputs[&path].inode, path, tasks: tasks.len() as u32, lines }
+            let further = |it: &GroupedFile| InputFile { path: it.path.clone(), inode: it.inode, tasks: 0, lines: 0 };
+            std::iter::once(InputFile { inode: inputs[&path].inode, path, tasks: tasks.len() as u32, lines })
+                .chain(tasks[0].further_files().iter().map(further))
         });
         Self { job, pinned_at, files: files.collect() }
     }
@@ -186,9 +189,11 @@ impl Manifest {
     ) -> Vec<(FsPath, InodeId)> {
         let maps =
             BTreeSet::from_iter(wins.iter().filter(|(task, _)| task.stage == Stage::Map).map(|(it, _)| it.index));
-        let (mut wanted, mut first) = (Vec::new(), 0);
+        let (mut wanted, mut first, mut finished) = (Vec::new(), 0, 0);
         for file in &self.files {
-            let finished = maps.range(first..first + file.tasks).count() as u32;
+            if file.tasks > 0 {
+                finished = maps.range(first..first + file.tasks).count() as u32;
+            }
             wanted.extend(is_wanted(file, finished).then(|| (file.path.clone(), file.inode)));
             first += file.tasks;
         }

@@ -23,6 +23,8 @@ use super::lists;
 
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
+/// Their paths travel in the task's order. It must not change, since finished tasks are known by number.
+const GROUPED_FILES_MAX: usize = 1000;
 const LOCATING_BATCHES_AT_ONCE: usize = 8;
 /// The most bytes in all of a job's files in the format `each-line`, packed or not. The scheduler reads them itself.
 const LIST_BYTES_MAX: usize = 32 << 20;
@@ -43,11 +45,24 @@ pub(crate) enum InputPart {
     Split(Split),
     /// Without its newline.
     Line(Bytes),
+    /// All of it, and of the files that follow it in the input.
+    Group(Vec<GroupedFile>),
+}
+
+pub(crate) struct GroupedFile {
+    pub path: FsPath,
+    pub inode: InodeId,
+    bytes: u64,
 }
 
 impl MapTask {
     fn new(path: &FsPath, inode: InodeId, part: InputPart, bytes: u64) -> Self {
         Self { path: path.clone(), inode, part, bytes, hosts: Vec::new() }
+    }
+
+    /// The files that it has beside the one at `path`.
+    pub fn further_files(&self) -> &[GroupedFile] {
+        if let InputPart::Group(files) = &self.part { &files[1..] } else { &[] }
     }
 
     pub fn input(&self) -> Input {
@@ -56,12 +71,16 @@ impl MapTask {
             InputPart::Name => Input::File { path, split: None },
             InputPart::Split(split) => Input::File { path, split: Some(*split) },
             InputPart::Line(line) => Input::Line { path, line: line.clone() },
+            InputPart::Group(files) => Input::Files(files.iter().map(|it| (it.path.clone(), it.bytes)).collect()),
         }
     }
 
     /// Its input, for a message.
     pub fn describe(&self) -> String {
-        self.describe_part() + self.path.as_str()
+        match self.further_files().len() {
+            0 => self.describe_part() + self.path.as_str(),
+            further => format!("{} files from {} on", further + 1, self.path),
+        }
     }
 
     /// The words before the path in [`Self::describe`].
@@ -71,20 +90,44 @@ impl MapTask {
                 format!("bytes {} to {} of ", split.start, split.end)
             }
             InputPart::Line(line) => format!("the line \"{:.100}\" of ", String::from_utf8_lossy(line)),
-            InputPart::Split(_) | InputPart::Name => String::new(),
+            InputPart::Split(_) | InputPart::Name | InputPart::Group(_) => String::new(),
         }
     }
 
-    /// Its number, its file, and its line or its range of bytes if it has one, between tabs.
+    /// A line for each of its files: its number, the file, and its line or its range of bytes if it has one, between tabs.
     pub fn line_in_skipped(&self, number: u32) -> Vec<u8> {
-        let path = self.path.as_str().replace('\\', r"\\").replace('\t', r"\t").replace('\n', r"\n");
         let part = match &self.part {
-            InputPart::Name => Vec::new(),
+            InputPart::Name | InputPart::Group(_) => Vec::new(),
             InputPart::Split(split) => format!("\t{}-{}", split.start, split.end).into_bytes(),
             InputPart::Line(line) => [b"\t", &line[..]].concat(),
         };
-        [format!("{number}\t{path}").as_bytes(), &part, b"\n"].concat()
+        let line = |path: &FsPath| {
+            let path = path.as_str().replace('\\', r"\\").replace('\t', r"\t").replace('\n', r"\n");
+            [format!("{number}\t{path}").as_bytes(), &part, b"\n"].concat()
+        };
+        std::iter::once(&self.path).chain(self.further_files().iter().map(|it| &it.path)).flat_map(line).collect()
     }
+}
+
+/// Joins neighbouring tasks that each have a whole file, for as long as their files fit in `split_bytes`.
+fn group_files(tasks: Vec<MapTask>, split_bytes: u64) -> Vec<MapTask> {
+    let mut grouped = Vec::<MapTask>::new();
+    for mut task in tasks {
+        if matches!(task.part, InputPart::Split(split) if split.file_bytes <= split_bytes) {
+            let file = GroupedFile { path: task.path.clone(), inode: task.inode, bytes: task.bytes };
+            if let Some(MapTask { part: InputPart::Group(files), bytes, .. }) = grouped.last_mut()
+                && *bytes + task.bytes <= split_bytes
+                && files.len() < GROUPED_FILES_MAX
+            {
+                *bytes += task.bytes;
+                files.push(file);
+                continue;
+            }
+            task.part = InputPart::Group(vec![file]);
+        }
+        grouped.push(task);
+    }
+    grouped
 }
 
 /// Reads a job's input, as `files` shows it.
@@ -172,7 +215,7 @@ impl SplitPlanner<'_> {
                 );
             }
         }
-        Ok(tasks)
+        Ok(if self.spec.group_files { group_files(tasks, split_bytes) } else { tasks })
     }
 
     async fn cut_into_lines(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
@@ -233,6 +276,7 @@ impl SplitPlanner<'_> {
         let middle = |task: &MapTask| match task.part {
             InputPart::Split(split) => split.start.midpoint(split.end),
             InputPart::Name | InputPart::Line(_) => task.bytes / 2,
+            InputPart::Group(_) => 0,
         };
         let locate = |task: &MapTask| vec![Op::Locate { path: task.path.clone(), offset: middle(task), length: 1 }];
         let steps = tasks.iter().map(locate).collect();

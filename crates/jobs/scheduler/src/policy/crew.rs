@@ -16,8 +16,9 @@ use super::shares::ShareRank;
 
 /// Any job may have this many, so on a small cluster crews change nothing.
 pub(crate) const SIZE_GRANTED: usize = 32;
-/// A stage that will end this soon leaves other workers idle rather than recruit them.
-pub(crate) const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A stage that will end this soon leaves other workers idle rather than recruit them. A recruit costs a session and some
+/// handshakes, which is a fraction of this.
+pub(crate) const WAIT_MAX: Duration = Duration::from_millis(250);
 /// Any holder sends this much in a moment.
 pub(crate) const LADEN_BYTES_MIN: u64 = 16 << 20;
 

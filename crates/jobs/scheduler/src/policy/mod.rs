@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `shares` | priorities, and weighted dominant resource fairness | which job gets the next slot |
 //! | `crew` | job affinity | how many workers one job spreads over |
+//! | `route_tree` | tree broadcast | where a worker gets a job's routes |
 //! | `congestion` | congestion control | how many attempts may start while commits queue up |
 //! | `retries` | bounded retries with back-off | whether and when a task gets another attempt |
 //! | `exclusions` | per-job exclusion | which workers a job avoids |
@@ -13,5 +14,6 @@ pub(crate) mod congestion;
 pub(crate) mod crew;
 pub(crate) mod exclusions;
 pub(crate) mod retries;
+pub(crate) mod route_tree;
 pub(crate) mod shares;
 pub(crate) mod stragglers;

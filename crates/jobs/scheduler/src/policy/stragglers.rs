@@ -8,6 +8,9 @@
 //! For example, a stage's finished tasks took 10 s on average. An attempt of the same size that is asleep is overdue
 //! after 20 s. One that is busy is overdue after 30 s at the earliest, and only if half of the stage is done and a slot
 //! is free.
+//!
+//! On a worker whose attempts have lately been slow there is no need to wait for the proof. As in the LATE scheduler, an attempt
+//! there is overdue at once if a duplicate in a free slot is expected to end well before it.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ const BUSY_MIN: Duration = Duration::from_millis(1500);
 const BUSY_FACTOR: f64 = 3.0;
 /// It must also be this much later than any peer that went on to commit, which shows how much the tasks vary.
 const BEYOND_SLOWEST: f64 = 1.5;
+/// A duplicate that is started for its expected end must save this much, and half of a task's usual time.
+const EXPECTED_GAIN_MIN: Duration = Duration::from_millis(500);
 /// So many duplicates are allowed to any job, and no more until one of its stage's tasks has finished.
 const DUPLICATES_GRANTED: u32 = 3;
 /// Merely starting programs moves this much.
@@ -56,6 +61,8 @@ pub(crate) struct StragglerCandidate {
     pub elapsed: Duration,
     pub asleep_for: Option<Duration>,
     pub size: TaskSize,
+    /// How many times as long as elsewhere attempts take on its worker.
+    pub workers_pace: f64,
 }
 
 impl StagePace {
@@ -93,11 +100,16 @@ impl StagePace {
         slowdown: f64,
         slots_to_spare: bool,
     ) -> bool {
-        let StragglerCandidate { elapsed, asleep_for, size } = *attempt;
+        let StragglerCandidate { elapsed, asleep_for, size, workers_pace } = *attempt;
         let Some(expected) = self.expected_seconds(size) else {
             // An hour's work is not duplicated for a minute's wait.
             return asleep_for.is_some_and(|asleep_for| asleep_for > (elapsed / 2).max(ASLEEP_ALONE_MIN));
         };
+        let usual = expected * slowdown;
+        let gain = usual * workers_pace - elapsed.as_secs_f64() - usual;
+        if slots_to_spare && gain > EXPECTED_GAIN_MIN.as_secs_f64().max(usual / 2.0) {
+            return true;
+        }
         let (factor, least) = match asleep_for {
             Some(_) if slots_to_spare => (2.0, ASLEEP_WITH_SLOTS_TO_SPARE_MIN),
             Some(_) => (2.0, ASLEEP_AMONG_PEERS_MIN),
@@ -105,7 +117,7 @@ impl StagePace {
             None if tasks_done < tasks / 2 || !slots_to_spare => return false,
             None => (BUSY_FACTOR.max(self.slowest * BEYOND_SLOWEST), BUSY_MIN),
         };
-        elapsed > least && elapsed.as_secs_f64() > expected * slowdown * factor
+        elapsed > least && elapsed.as_secs_f64() > usual * factor
     }
 
     /// The most attempts at one task at once. Until a peer has finished, a duplicate that is slow too proves nothing.

@@ -51,6 +51,7 @@ use crate::planning::splits::MapTask;
 use crate::policy::crew::Crew;
 use crate::policy::exclusions::Exclusions;
 use crate::policy::retries::RetryHistory;
+use crate::policy::route_tree::RouteTree;
 use crate::policy::stragglers::{StagePace, TaskSize};
 
 /// Deferred work on a job. It needs I/O, so the board's caller does it outside the board's lock.
@@ -95,6 +96,7 @@ pub(crate) struct JobProgress {
     /// Whether a reduce waits to commit until all runs are saved.
     pub reduces_need_runs_saved: bool,
     pub crew: Crew,
+    pub route_tree: RouteTree,
     pub exclusions: Exclusions,
     /// When it last heard of a commit.
     pub last_commit: Option<Instant>,
@@ -179,6 +181,7 @@ impl JobProgress {
             runs: MapOutputTracker::default(),
             reduces_need_runs_saved: false,
             crew: Crew::default(),
+            route_tree: RouteTree::default(),
             exclusions: Exclusions::default(),
             last_commit: None,
             last_ending: now,

@@ -16,6 +16,8 @@ use crate::planning::inputs::both;
 use crate::policy::stragglers::StagePace;
 
 const SKIPPED_NAMED_MAX: usize = 10;
+const INNER_CONFLICT_REMEDY: &str = ". Tasks that keep conflicting with each other run one or two at a time: give each a file or folder \
+                                     of its own to write, and read shared ones through `data`";
 
 impl JobProgress {
     pub fn next_number(&mut self, task: TaskId) -> u32 {
@@ -135,8 +137,10 @@ impl JobProgress {
         self.conflicts += 1;
         self.task(task).conflicts += 1;
         self.conflicts_of_worst_task = self.task(task).conflicts.max(self.conflicts_of_worst_task);
-        self.last_conflict = Some(format!("{} {}", self.describe(task), report.reason));
-        self.stages[task.stage as usize].inner_conflicts += u32::from(report.rival == Some(Rival::OwnJob));
+        let is_inner = report.rival == Some(Rival::OwnJob);
+        let remedy = if is_inner { INNER_CONFLICT_REMEDY } else { "" };
+        self.last_conflict = Some(format!("{} {}{remedy}", self.describe(task), report.reason));
+        self.stages[task.stage as usize].inner_conflicts += u32::from(is_inner);
     }
 
     pub fn pace(&self, stage: Stage) -> &StagePace {
@@ -219,6 +223,10 @@ impl JobProgress {
             Wait::QueueFull => format!("room for {needs} within the --cores-max of the queue {queue}"),
             Wait::Priority => "queues of a higher priority, which go first".to_owned(),
             Wait::Resources => format!("{needs} to come free, since the workers are busy"),
+            Wait::Retry if !self.can_afford_conflicts() => {
+                "its running tasks to end, since they conflict with each other; `pactfs job status` names the path"
+                    .to_owned()
+            }
             Wait::Retry => "the time to try again, after a failure or a conflict".to_owned(),
         })
     }

@@ -53,9 +53,42 @@ fn jobs_that_share_a_large_cluster_keep_to_few_workers_and_still_share_all_slots
 #[test]
 fn a_job_that_will_soon_end_does_not_spread() {
     let mut scenario = Scenario::large();
-    scenario.submit_shuffling(0, 1000);
+    scenario.submit_shuffling(0, 600);
     let ticks = scenario.run_quick_tasks(20);
-    assert_eq!((ticks.concat().len(), scenario.crew_sizes(&ticks)), (1000, vec![SIZE_GRANTED]));
+    assert_eq!((ticks.concat().len(), scenario.crew_sizes(&ticks)), (600, vec![SIZE_GRANTED]));
+}
+
+#[test]
+fn slots_do_not_stand_empty_for_long_while_a_crew_works_off_its_tasks() {
+    let mut scenario = Scenario::large();
+    scenario.submit_shuffling(0, 2400);
+    // Its first 32 workers alone would take 19 ticks.
+    assert_eq!(scenario.run_quick_tasks(7).concat().len(), 2400);
+}
+
+#[test]
+fn the_scheduler_sends_large_routes_to_a_few_workers_and_the_others_fetch_them() {
+    let mut scenario = Scenario::new(&[1; WORKERS]);
+    scenario.admit_stages(lost_runs::JOB, "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 1000 }");
+    scenario.plan(lost_runs::JOB, 2000, &[]);
+    while scenario.actions.is_empty() {
+        for map in scenario.pass(300, true) {
+            scenario.end(map, AttemptVerdict::Committed(lost_runs::held()));
+        }
+    }
+    scenario.board.route_bytes_sent = 50_000;
+    scenario.seal();
+    let reduces = scenario.pass(300, true);
+    let sent_bytes: usize = scenario.routes.iter().map(|routes| routes.about_bytes).sum();
+    assert!(sent_bytes <= 50_000 && scenario.routes.len() + scenario.route_sources.len() == WORKERS, "{sent_bytes}");
+    let most_asked = scenario.route_sources.chunk_by(|a, b| a == b).map(<[_]>::len).max();
+    assert!(most_asked <= Some(8) && BTreeSet::from_iter(&scenario.route_sources).len() >= WORKERS / 10);
+
+    // A worker that could not fetch them is sent them.
+    let (sent, last) = (scenario.routes.len(), *reduces.last().unwrap());
+    scenario.end(last, AttemptVerdict::Starved(pactfs_job_api::runs::Starved(String::new())));
+    scenario.poll();
+    assert_eq!(scenario.routes.len(), sent + 1);
 }
 
 #[test]

@@ -226,6 +226,7 @@ impl World {
                         .and_modify(|held| held.is_stopped |= held.progress == AttemptProgress::Waiting);
                 }
                 Order::Save { runs, .. } => worker.to_save.push((worker.generation, runs)),
+                Order::FetchRoutes { .. } => unreachable!("these routes are small"),
                 Order::Forget(_) | Order::Show { .. } | Order::Script(_) => {}
             }
         }

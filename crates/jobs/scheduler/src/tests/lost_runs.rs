@@ -253,7 +253,7 @@ fn the_routes_of_huge_jobs_are_sent_a_few_at_a_time() {
     let routes = Arc::new(Routes::new(Arc::default(), vec![holder], false));
     let (mut scenario, _) = reducing();
     let worker = scenario.board.hear_from(scenario.workers[0].0).unwrap();
-    (0..64).for_each(|job| worker.route(JobId(TERM, job), routes.clone()));
+    (0..64).for_each(|job| worker.order(Order::Route(JobId(TERM, job), routes.clone())));
     let mut orders_left = 64;
     while orders_left > 0 {
         let (orders, _) = worker.outbox.take();

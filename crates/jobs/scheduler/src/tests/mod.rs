@@ -50,6 +50,8 @@ struct Scenario {
     stopped: Vec<AttemptId>,
     recomputations: Vec<RunPolicy>,
     routes: Vec<Arc<Routes>>,
+    /// The workers that others were told to fetch routes from.
+    route_sources: Vec<Arc<str>>,
     forgotten: Vec<JobId>,
     /// Who was told to save which runs.
     savings: Vec<(String, Vec<u32>)>,
@@ -73,6 +75,7 @@ impl Scenario {
             stopped: vec![],
             recomputations: vec![],
             routes: vec![],
+            route_sources: vec![],
             forgotten: vec![],
             savings: vec![],
         };
@@ -157,6 +160,7 @@ impl Scenario {
                     Order::Stop(id) | Order::Recall(id) => self.stopped.push(id),
                     Order::Forget(job) => self.forgotten.push(job),
                     Order::Route(_, routes) => self.routes.push(routes),
+                    Order::FetchRoutes { from, .. } => self.route_sources.push(from),
                     Order::Save { runs, .. } => {
                         self.savings.push((enrolment.worker.to_string(), runs.iter().map(|run| run.map).collect()))
                     }
@@ -306,6 +310,18 @@ fn only_a_worker_whose_slots_turn_over_holds_more_than_it_can_run() {
     assert!(scenario.poll().is_empty());
     scenario.enrol("w1", 1, vec![]);
     assert_eq!(tasks(&scenario.poll()), tasks(&held[3..]), "an attempt that never ran keeps its number");
+}
+
+#[test]
+fn a_worker_holds_its_next_task_ahead_if_tasks_are_brief_but_slow_to_get_their_input() {
+    let mut scenario = Scenario::new(&[2]);
+    scenario.submit(0, "ann", 100);
+    let first = scenario.poll()[0];
+    scenario.pass(600, true);
+    scenario.report(first, AttemptProgress::Running { asleep: false, moved_bytes: 0 });
+    scenario.pass(100, true);
+    scenario.commit(first);
+    assert_eq!(scenario.poll().len(), 2);
 }
 
 #[test]

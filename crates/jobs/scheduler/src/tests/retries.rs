@@ -252,3 +252,13 @@ fn a_job_that_keeps_going_does_not_remember_what_each_failed_task_printed() {
     let remembered = (0..3).filter_map(|map| job.known_task(TaskId::map(map))?.history.final_verdict(2));
     assert_eq!(Vec::from_iter(remembered.map(|verdict| verdict.contains("oh no"))), [false; 3]);
 }
+
+#[test]
+fn a_conflict_among_a_jobs_own_tasks_is_shown_at_once_with_its_remedy() {
+    let mut scenario = Scenario::new(&[2]);
+    scenario.submit(0, "ann", 10);
+    let loser = scenario.poll()[0];
+    scenario.end(loser, AttemptVerdict::Conflicted(Rival::OwnJob, "lost a conflict: /shared.log".to_owned()));
+    let shown = scenario.board.jobs[&JobId(TERM, 0)].status().last_conflict.unwrap();
+    assert!(shown.contains("/shared.log") && shown.contains("of its own"), "{shown}");
+}

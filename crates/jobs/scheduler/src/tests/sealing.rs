@@ -157,7 +157,10 @@ fn what_workers_are_told_grows_with_maps_plus_reduces_and_each_runs_the_reduces_
             scenario.commit(reduce);
         }
     }
-    assert_eq!((scenario.routes.len(), scenario.routes[0].holders.len()), (WORKERS, WORKERS));
+    assert_eq!(
+        (scenario.routes.len() + scenario.route_sources.len(), scenario.routes[0].holders.len()),
+        (WORKERS, WORKERS)
+    );
     assert!(wire::encode(&scenario.routes[0]).len() < 16 * (2000 + 1000));
     let calls: usize = called.values().map(BTreeSet::len).sum();
     assert!(calls <= 15 * WORKERS, "each calls {} relays", calls / WORKERS);

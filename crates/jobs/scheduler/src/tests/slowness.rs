@@ -214,6 +214,21 @@ fn a_slow_worker_is_not_trusted_for_one_quick_task_and_its_last_long_ones_are_no
 }
 
 #[test]
+fn the_last_tasks_on_a_worker_of_less_than_half_the_usual_speed_are_duplicated_at_once() {
+    let mut model = Model::new(&[2; 16]);
+    let behave = |_, worker: &str| busy(if worker == "w7" { 2800 } else { 1000 });
+    model.scenario.submit(0, "ann", 400);
+    model.run(600_000, behave);
+    assert_eq!(model.sick(), []);
+
+    model.scenario.actions.clear();
+    model.scenario.submit(1, "ann", 96);
+    let submitted_ms = model.clock_ms;
+    model.run(600_000, behave);
+    assert!(model.clock_ms - submitted_ms < 4500, "{}", model.clock_ms - submitted_ms);
+}
+
+#[test]
 fn slowness_that_all_workers_share_accuses_none_and_starts_no_duplicate() {
     let mut model = Model::new(&[4; 8]);
     model.scenario.submit(0, "ann", 700);

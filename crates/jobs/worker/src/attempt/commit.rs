@@ -291,7 +291,7 @@ impl RunningAttempt {
         let input = match &self.assignment.input {
             Input::File { path, .. } => format!(" ({:.200})", path.as_str()),
             Input::Line { line, .. } => format!(" ({:.200})", String::from_utf8_lossy(line)),
-            Input::Nothing | Input::Shuffle => String::new(),
+            Input::Nothing | Input::Files(_) | Input::Shuffle => String::new(),
         };
         format!("{} task {}{input}", task.stage, task.index)
     }

@@ -176,7 +176,7 @@ impl RunningAttempt {
             }
             Err(AttemptError::Conflicted(why, winner)) => AttemptVerdict::Conflicted(self.rival(winner), brief(why)),
             Err(AttemptError::Failed(why)) => AttemptVerdict::Failed(brief(why)),
-            Err(AttemptError::Clashed(why)) => AttemptVerdict::Clashed(brief(why)),
+            Err(AttemptError::Hopeless(why)) => AttemptVerdict::Hopeless(brief(why)),
             Err(AttemptError::OutOfMemory(why)) => AttemptVerdict::OutOfMemory(brief(why)),
         };
         // A loser may well fail, on finding the winner's files where it meant to put its own.

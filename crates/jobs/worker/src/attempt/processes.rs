@@ -29,6 +29,7 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
 use crate::placement::Placement;
+use crate::streams::grouped::copy_files;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
 use crate::supervisor::limits::Excess;
@@ -204,6 +205,11 @@ impl RunningAttempt {
                 let reading = Reading { format, allow_missing_eof: job.job.spec.allow_missing_eof };
                 fetching.between_writes(stdin, |stdin| split.copy_records(reading, &mut source, stdin).map(drop))
             }),
+            (Input::Files(files), Some(format)) => Box::new(move |runtime, stdin| {
+                let pinned = job.client.at(&job.job.pin);
+                let reading = Reading { format, allow_missing_eof: job.job.spec.allow_missing_eof };
+                fetching.between_writes(stdin, |stdin| copy_files(runtime, &pinned, &files, reading, stdin))
+            }),
             (Input::Line { line, .. }, _) => {
                 let line = [&line[..], b"\n"].concat();
                 Box::new(move |_, stdin| stdin.write_all(&line).map_err(pactfs_records::Error::Write))
@@ -217,7 +223,7 @@ impl RunningAttempt {
                     })
                 })
             }
-            (Input::Nothing | Input::File { .. }, _) => return Ok(None),
+            (Input::Nothing | Input::File { .. } | Input::Files(_), _) => return Ok(None),
         }))
     }
 

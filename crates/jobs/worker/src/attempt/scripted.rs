@@ -76,7 +76,7 @@ impl RunningAttempt {
                 let input = ReduceInput { job, routes, reduce: self.assignment.attempt.task.index };
                 input.merge_in_memory(&self.context.shuffle_store, &self.context.budget).await?.into()
             }
-            Input::Nothing | Input::File { .. } => Bytes::new(),
+            Input::Nothing | Input::File { .. } | Input::Files(_) => Bytes::new(),
         })
     }
 }

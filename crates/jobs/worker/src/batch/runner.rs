@@ -128,7 +128,7 @@ fn verdict_on(error: AttemptError, so_far: ScriptVerdict) -> ScriptVerdict {
         AttemptError::CutShort(why) | AttemptError::Interrupted(why) => ScriptVerdict::Lost(brief(why)),
         AttemptError::Starved(_) | AttemptError::NoSlot => ScriptVerdict::Lost("found its resources in use".to_owned()),
         AttemptError::OutOfMemory(_) => ScriptVerdict::OutOfMemory,
-        AttemptError::Failed(why) | AttemptError::Clashed(why) | AttemptError::NoRoom(why) => {
+        AttemptError::Failed(why) | AttemptError::Hopeless(why) | AttemptError::NoRoom(why) => {
             ScriptVerdict::Failed(brief(why))
         }
     }

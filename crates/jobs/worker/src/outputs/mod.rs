@@ -283,7 +283,7 @@ impl<'a> Outputs<'a> {
         }
         let (name, other) =
             (path.below(&self.job.out()).unwrap_or_default(), other.as_deref().unwrap_or("another task"));
-        Err(AttemptError::Clashed(format!(
+        Err(AttemptError::Hopeless(format!(
             "left {name} in the output, and so did {other}; give each task's files names of their own, \
              for instance with $PACTFS_TASK"
         )))

@@ -8,6 +8,7 @@
 //! for this very worker to serve `data`, and even a read that is not to block waits for that lock.
 
 pub(crate) mod clipped;
+pub(crate) mod grouped;
 pub(crate) mod identity;
 mod splicing;
 mod threads;

@@ -175,3 +175,15 @@ fn a_growing_output_is_uploaded_early_and_what_changes_afterwards_is_uploaded_ag
     succeeded(job);
     assert_eq!(rig.sh("pactfs cat /out/early/big | cksum"), rig.sh("pactfs cat /out/early/part-00000"));
 }
+
+#[test]
+fn a_task_that_is_too_large_for_a_transaction_is_run_only_once() {
+    let rig = Rig::new(1, 1);
+    rig.put("/list", "sample\n");
+    // Long names reach the limit with few files.
+    let stage =
+        "duplicates = false\n[map]\ncommand = 'mkdir r; cd r; seq -f %0250g 80000 | xargs touch'\noutputs = ['r']";
+    let said = rig.refused(&format!("pactfs job run {}", rig.spec("large", "/list", stage)));
+    super::rig::check_says(&said, &["24 MiB of metadata", "not tried again"]);
+    assert_eq!(rig.status("large").attempts, 1);
+}
