@@ -19,6 +19,7 @@ use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::schedules::Cadence;
 use crate::snapshots::ChangeCursor;
+use crate::used_rows::NoteOfRows;
 use crate::{Error, FsPath, InodeId, Position, Result, TaskLabel};
 
 /// No file reaches past this offset.
@@ -292,6 +293,12 @@ pub enum Op {
     },
     /// Tells which rows the transaction has read and written so far. It adds nothing to either set.
     DescribeRows,
+    /// Makes a file that must not exist yet, with a note that holds what `DescribeRows` would have answered just before.
+    /// It gives that answer too. So a task's commit needs no earlier request to learn what its record is to say.
+    CreateRecord {
+        path: FsPath,
+        note: Box<NoteOfRows>,
+    },
     /// Gives a named snapshot another name. For superusers.
     RenameSnapshot {
         from: String,
@@ -436,6 +443,7 @@ impl Op {
     /// For operations that come from an ordinary user or a task.
     pub fn check_user_note(&self) -> Result<(), Error> {
         match self {
+            Self::CreateRecord { .. } => Err(Error::invalid("only a worker makes a task's record")),
             Self::WriteNote { path, note } if note.len() > USER_NOTE_BYTES_MAX => Err(Error::invalid(format!(
                 "the note for {path} has more than {USER_NOTE_BYTES_MAX} bytes; keep that in a file instead"
             ))),

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +29,29 @@ pub struct UsedRows {
     pub notes_written: Vec<(InodeId, u64)>,
     /// The older files and folders that it changes.
     pub inodes_written: Vec<(InodeId, InodeChange)>,
+}
+
+/// A template for a note, into which the coordinator puts a transaction's [`UsedRows`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoteOfRows {
+    /// The encoded rows go between these two.
+    pub before: Bytes,
+    pub after: Bytes,
+    /// The whole note, if there are no rows, and if they do not fit.
+    pub if_none: Bytes,
+    pub if_too_many: Bytes,
+}
+
+impl NoteOfRows {
+    /// `rows` is `None` if they are too many to tell.
+    pub fn fill(&self, rows: Option<&UsedRows>) -> Bytes {
+        let Some(rows) = rows else { return self.if_too_many.clone() };
+        if *rows == UsedRows::default() {
+            return self.if_none.clone();
+        }
+        let note = [&self.before[..], &wire::encode(rows), &self.after].concat();
+        if note.len() <= crate::op::NOTE_BYTES_MAX { note.into() } else { self.if_too_many.clone() }
+    }
 }
 
 /// Since format 2.

@@ -13,7 +13,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_records::Partition;
 use pactfs_types::format::Since;
-use pactfs_types::{Error, Format, NodeName, Result};
+use pactfs_types::used_rows::{NoteOfRows, ReadRow, UsedRows};
+use pactfs_types::{Error, Format, InodeId, NodeName, Result, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::Resources;
@@ -70,6 +71,34 @@ pub struct Winner {
 impl Win {
     pub fn to_note(&self) -> Bytes {
         [WIN_FORMAT, &WITH_WINNER.encode(self)].concat().into()
+    }
+
+    /// Its note, for a commit that is to add the rows of its transaction. Its own `rows` must be without those.
+    pub fn to_note_of_rows(&self) -> NoteOfRows {
+        let note = |used| self.clone().with_used_rows(used).to_note();
+        let listed = |used| Self { rows: self.rows.listing(used), reads: Reads::elsewhere(), ..self.clone() }.to_note();
+        // The encoding of the rows begins with their number, so that is where these two notes begin to differ.
+        let one_row = UsedRows { read: vec![ReadRow::Listing(InodeId::ROOT, 0)], ..UsedRows::default() };
+        let (empty, other) = (listed(UsedRows::default()), listed(one_row));
+        let start = empty.iter().zip(&other).take_while(|(a, b)| a == b).count();
+        NoteOfRows {
+            before: empty.slice(..start),
+            after: empty.slice(start + wire::encode(&UsedRows::default()).len()..),
+            if_none: note(Some(UsedRows::default())),
+            if_too_many: note(None),
+        }
+    }
+
+    /// What that note says once it is filled.
+    pub fn with_used_rows(self, used: Option<UsedRows>) -> Self {
+        match used {
+            None => self.with_rows(TaskRows::TooMany),
+            Some(used) if used == UsedRows::default() => self,
+            Some(used) => {
+                let rows = self.rows.listing(used);
+                self.with_rows(rows)
+            }
+        }
     }
 
     /// Stands for missing targets that are too many to list.
@@ -189,6 +218,22 @@ mod tests {
     use pactfs_types::wire;
 
     use super::*;
+
+    #[test]
+    fn a_note_that_the_coordinator_fills_is_the_one_that_the_worker_would_have_written() {
+        let read =
+            |count| UsedRows { read: vec![ReadRow::Note(InodeId::ROOT, u64::MAX); count], ..UsedRows::default() };
+        let pinned = vec![(pactfs_types::Position(7), ReadRow::Listing(InodeId::ROOT, 9))];
+        for rows in [TaskRows::None, TaskRows::Listed { used: Box::default(), pinned }] {
+            let machine_paths = Some(["/usr".to_owned()].into());
+            let win = Win { output_bytes: 300, machine_paths, ..Win::default() }.with_rows(rows);
+            let template = win.to_note_of_rows();
+            for used in [None, Some(read(0)), Some(read(1)), Some(read(200))] {
+                assert_eq!(template.fill(used.as_ref()), win.clone().with_used_rows(used).to_note());
+            }
+            assert_eq!(Win::from_note(&template.fill(Some(&read(100_000)))).unwrap().rows, TaskRows::TooMany);
+        }
+    }
 
     #[test]
     fn the_first_release_takes_rows_for_a_partial_record_and_keeps_none_of_them() {

@@ -68,6 +68,11 @@ impl Transaction {
         self.owned.driver.commit(PendingStep::from(last)).await
     }
 
+    /// As [`Self::commit_with`], and gives the answers to `last`, unless they were lost in a failover.
+    pub async fn commit_with_answers(&self, last: Step) -> Result<Option<Vec<Answer>>> {
+        self.commit_with(last).await.map(|()| self.owned.driver.take_last_answers())
+    }
+
     /// Gives `Committed` if a commit came first, and `Aborted` once that is final.
     pub async fn abort(&self) -> Result<Outcome> {
         self.owned.driver.abort().await
@@ -130,6 +135,11 @@ impl Transaction {
             }
         }
         true
+    }
+
+    /// Whether it has so far only read and written a few files by their paths. It has then used few rows, and made no link.
+    pub fn is_plain(&self) -> bool {
+        self.owned.driver.is_plain()
     }
 
     /// The rows that it has read and written so far, unless they are too many to tell.

@@ -239,6 +239,7 @@ impl Driver {
             state.has_begun = true;
             state.footprint.note(&steps);
             let prediction = state.deferred.predict(&steps);
+            state.footprint.count(&steps, matches!(prediction, Prediction::Certain));
             if matches!(prediction, Prediction::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
                 _ = answer.send(Ok(steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect()));
                 state.queue.push_back(QueuedSteps { steps, answer: None });
@@ -288,6 +289,10 @@ impl Driver {
         self.state.lock().footprint.keeps_paths()
     }
 
+    pub fn is_plain(&self) -> bool {
+        self.state.lock().footprint.is_plain()
+    }
+
     /// Lets the next short read try a side read first.
     pub fn expect_side_reads(&self) {
         self.state.lock().footprint.expects_side_reads = true;
@@ -304,6 +309,7 @@ impl Driver {
         let (mut state, FileRange { path, offset, length }) = (self.state.lock(), range.clone());
         let is_allowed = state.allows_side_read(range);
         if is_allowed && !state.is_reader {
+            state.footprint.op_count += 1;
             let has_read = Op::HasRead { path, ranges: std::iter::once(offset..offset + length).collect() };
             state.queue.push_back(QueuedSteps { steps: vec![vec![has_read]], answer: None });
         }

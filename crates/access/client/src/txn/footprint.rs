@@ -3,11 +3,15 @@
 //! The cache and [side reads](crate::data::side_reads) know only the snapshot, and none of the transaction's changes.
 //! So they may serve only a read that those changes cannot have affected.
 
+use pactfs_types::FsPath;
 use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
 use pactfs_types::op::{IfExists, Op, Step, WriteAt, is_held_path};
 use rangemap::RangeSet;
 
 use crate::data::range::FileRange;
+
+/// The rows of so many plain operations fit in a note, unless their paths are very long.
+const PLAIN_OPS_MAX: usize = 256;
 
 /// Which reads of one transaction would come out the same on its snapshot alone, without its own changes.
 #[derive(Default)]
@@ -18,6 +22,10 @@ pub struct WriteFootprint {
     has_changed_paths: bool,
     /// Whether the coordinator's last answer was one that any member could have given.
     pub expects_side_reads: bool,
+    /// Its operations, side reads included.
+    pub op_count: usize,
+    /// Whether any of them may have read a whole folder, or made or changed a symbolic link.
+    is_intricate: bool,
 }
 
 impl WriteFootprint {
@@ -38,6 +46,25 @@ impl WriteFootprint {
                 _ => self.has_changed_paths |= !op.only_reads(),
             }
         }
+    }
+
+    /// Call this with all steps too. Those that `are_certain` to succeed touch only plain files and folders.
+    pub fn count(&mut self, steps: &[Step], are_certain: bool) {
+        for step in steps {
+            let is_made = |file: &FsPath| step.iter().any(|op| matches!(op, Op::Create { path, .. } if path == file));
+            let is_plain = |op: &Op| match op {
+                Op::SetAttributes { path, .. } => is_made(path),
+                Op::Stat { .. } | Op::StatFields { .. } | Op::Locate { .. } | Op::Revalidate { .. } => true,
+                Op::Mkdir { .. } | Op::Create { .. } | Op::Write { .. } | Op::Truncate { .. } => true,
+                _ => false,
+            };
+            self.op_count += step.len();
+            self.is_intricate |= self.op_count > PLAIN_OPS_MAX || !(are_certain || step.iter().all(is_plain));
+        }
+    }
+
+    pub fn is_plain(&self) -> bool {
+        !self.is_intricate && self.op_count <= PLAIN_OPS_MAX
     }
 
     pub fn keeps_paths(&self) -> bool {

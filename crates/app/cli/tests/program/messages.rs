@@ -78,7 +78,7 @@ fn a_task_that_prints_its_part_asks_for_tickets_and_commits() {
 fn a_task_that_fills_a_folder_of_its_own_calls_the_coordinator_twice() {
     let command = "set -e; to=$PACTFS_OUT/$PACTFS_TASK; pactfs mkdir $to; \
                    for n in 1 2 3; do echo $n > n; pactfs put n $to/draft; pactfs mv $to/draft $to/$n; done";
-    assert_calls_per_task(&format!("map.command = '{command}'"), [3.0, 1.0]);
+    assert_calls_per_task(&format!("map.command = '{command}'"), [2.0, 1.0]);
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_task_that_patches_a_shared_file_calls_the_coordinator_twice() {
     let command = "set -e; for n in 0 1 2; do at=$((PACTFS_TASK * 8192 + n * 100)); \
                    pactfs cat --offset $at --length 10 $PACTFS_OUT/f > old; pactfs write --offset $at $PACTFS_OUT/f < old; done";
     let stages = format!("setup.command = 'pactfs cp /zeros $PACTFS_OUT/f'\nmap.command = '{command}'");
-    assert_calls_per_task(&stages, [3.0, 3.0]);
+    assert_calls_per_task(&stages, [2.0, 3.0]);
 }
 
 #[test]

@@ -63,6 +63,12 @@ pub enum TaskRows {
 }
 
 impl TaskRows {
+    /// What `data` has shown, together with these rows of the task's transaction.
+    pub(crate) fn listing(&self, used: UsedRows) -> Self {
+        let pinned = if let Self::Listed { pinned, .. } = self { pinned.clone() } else { Vec::new() };
+        Self::Listed { used: Box::new(used), pinned }
+    }
+
     /// Call it when the task's commands have ended. `txn` is its transaction, if it has used that.
     /// It also gives the absolute targets of the links that the task has made.
     pub async fn collect(

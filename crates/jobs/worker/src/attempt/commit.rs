@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_client::{Staged, Transaction};
+use pactfs_client::{Staged, TrackedSnapshot, Transaction};
 use pactfs_job_api::Stage;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
@@ -16,7 +16,8 @@ use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
 use pactfs_job_api::win::{Win, Winner};
 use pactfs_records::{RunIndex, Sorter};
 use pactfs_shuffle::{Run, StoredRun};
-use pactfs_types::op::{IfExists, Op, WriteAt};
+use pactfs_types::op::{Answer, IfExists, Op, WriteAt};
+use pactfs_types::used_rows::ReadRow;
 use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
@@ -35,10 +36,29 @@ const SEALED_READS_BYTES_MAX: usize = 1 << 10;
 const ALL_SEALED_READS_BYTES_MAX: usize = 16 << 20;
 
 impl RunningAttempt {
+    /// As [`TaskRows::collect`], and says whether the transaction's rows are left for its commit to add. That saves a call,
+    /// but they must be sure to fit in the record, and to have no link whose target this worker would have to look for.
+    pub(super) async fn collect_rows(
+        &self,
+        txn: Option<&Transaction>,
+        snapshots: Vec<ReadRow>,
+        data: Option<&TrackedSnapshot>,
+    ) -> AttemptResult<(TaskRows, Vec<String>, bool)> {
+        let commits_next = self.assignment.run.recompute.is_none() && !self.has_outputs();
+        if commits_next && snapshots.is_empty() && txn.is_some_and(Transaction::is_plain) {
+            let (shown, _) = TaskRows::collect(None, Vec::new(), data).await?;
+            if shown != TaskRows::TooMany && wire::encode(&shown).len() <= NOTED_READS_BYTES_MAX / 4 {
+                return Ok((shown, Vec::new(), true));
+            }
+        }
+        let (rows, link_targets) = TaskRows::collect(txn, snapshots, data).await?;
+        Ok((rows, link_targets, false))
+    }
+
     /// Commits what the commands did and printed, together with the task's "won" record.
     pub(super) async fn commit(&self, mut ran: CommandResults) -> AttemptResult<Win> {
         self.check_writeback().await?;
-        let machine_paths = self.machine_paths(&mut ran).await;
+        let (machine_paths, adds_rows) = (self.machine_paths(&mut ran).await, ran.commit_adds_rows);
         let CommandResults { txn, used_txn, input_bytes, printed, rows, output_bytes, mut last_ops, folder, .. } = ran;
         let rows = self.file_if_many(rows, &txn, &mut last_ops).await?;
         let (attempt, mut win) = (
@@ -47,7 +67,9 @@ impl RunningAttempt {
         );
         win.machine_paths = Some(machine_paths);
         match printed {
-            Printed::ForReduces(sorter) => return self.commit_run(txn, used_txn, win, sorter, last_ops).await,
+            Printed::ForReduces(sorter) => {
+                return self.commit_run(txn, used_txn, adds_rows, win, sorter, last_ops).await;
+            }
             Printed::Part(staged) if staged.bytes > 0 => {
                 let part = self.job.job.part(attempt.task.index, self.assignment.run.maps);
                 win.output_bytes += staged.bytes;
@@ -63,7 +85,7 @@ impl RunningAttempt {
                 win.provisional = Some(attempt.generation);
             }
         }
-        self.commit_record(txn, &win, last_ops).await.map(|()| win)
+        self.commit_record(txn, win, adds_rows, last_ops).await
     }
 
     /// For [`Win::machine_paths`].
@@ -109,6 +131,7 @@ impl RunningAttempt {
         &self,
         txn: Transaction,
         used_txn: bool,
+        adds_rows: bool,
         win: Win,
         sorter: Sorter,
         mut ops: Vec<Op>,
@@ -142,27 +165,36 @@ impl RunningAttempt {
         // Sealing takes this marker away, having chosen another attempt's run.
         ops.push(Op::Stat { path: self.job.job.id.mapping(), follow: false });
         ops.push(content.write_op(&self.win_path(), WriteAt::Offset(0)));
-        self.commit_record(txn, &win, ops).await?;
+        let win = self.commit_record(txn, win, adds_rows, ops).await?;
         held.into_iter().for_each(|run| self.hold_run(&win, run));
         Ok(win)
     }
 
-    async fn commit_record(&self, txn: Transaction, win: &Win, ops: Vec<Op>) -> AttemptResult<()> {
+    /// Returns what the record says. With `adds_rows` that is more than `win`.
+    async fn commit_record(&self, txn: Transaction, win: Win, adds_rows: bool, ops: Vec<Op>) -> AttemptResult<Win> {
         let (attempt, record) = (self.assignment.attempt, self.win_path());
         // This comes first, so that it sees only what the task has done.
         let mut step = vec![self.expect_lasting()];
         // Whichever attempt comes second finds this name taken, or conflicts on having seen it free.
-        step.push(create(record.clone()));
+        if adds_rows {
+            step.push(Op::CreateRecord { path: record, note: Box::new(win.to_note_of_rows()) });
+        } else {
+            step.extend([create(record.clone()), Op::WriteNote { path: record, note: win.to_note() }]);
+        }
         step.extend(ops);
-        step.push(Op::WriteNote { path: record, note: win.to_note() });
         step.push(Op::KeepRemoved { folder: self.job.job.removed_by(attempt.task)? });
         let (job_id, job) = (attempt.job.to_string(), self.job.job.spec.name.clone());
         step.push(Op::Label(TaskLabel { job_id, job, task: format!("{} {}", attempt.task.stage, attempt.task.index) }));
         failpoint("task-committing").await;
         let _unstoppable = self.commit_under_way.lock().await;
-        txn.commit_with(step).await?;
+        let answers = txn.commit_with_answers(step).await?;
         failpoint("task-committed").await;
-        Ok(())
+        if !adds_rows {
+            return Ok(win);
+        }
+        // If the answer was lost, it is enough to report that the task has rows. The scheduler reads them in its record.
+        let used = answers.into_iter().flatten().find_map(|it| if let Answer::Rows(rows) = it { rows } else { None });
+        Ok(win.with_used_rows(used.map(|rows| *rows)))
     }
 
     /// Tasks see the filesystem below their worker's folder.

@@ -11,8 +11,9 @@
 //! | upload the `outputs`, and commit | no | `commit` |
 //! | report the verdict | no | here |
 //!
-//! Beginning the transaction sends nothing. Unless the task itself uses the filesystem, its only request is its commit,
-//! and a short map that feeds reduces does without even that.
+//! Beginning the transaction sends nothing, and members locate the input. So most attempts call the coordinator twice:
+//! for tickets, which come with the answer to the task's first step if it has any, and to commit. A short map that feeds
+//! reduces and changes nothing does not call it at all.
 //!
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
 
@@ -85,6 +86,8 @@ struct CommandResults {
     input_bytes: u64,
     printed: Printed,
     rows: TaskRows,
+    /// Whether `rows` lacks those of the transaction, which its commit is to add.
+    commit_adds_rows: bool,
     /// The size of its `outputs`, once they are stored.
     output_bytes: u64,
     /// Operations that the commit must include.
@@ -226,9 +229,12 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let ran = self.run_task(self.assignment.attempt.number).await?;
-        let has_outputs = Stage::ALL.into_iter().any(|stage| !self.job.job.spec.outputs(stage).is_empty());
-        let won = if has_outputs { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
+        let won = if self.has_outputs() { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
         won.map(AttemptVerdict::Committed)
+    }
+
+    fn has_outputs(&self) -> bool {
+        Stage::ALL.into_iter().any(|stage| !self.job.job.spec.outputs(stage).is_empty())
     }
 
     async fn run_task(&self, number: u32) -> AttemptResult<CommandResults> {

@@ -15,7 +15,6 @@ use futures::{FutureExt, TryFutureExt};
 use pactfs_client::{Sharing, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::Stage;
 use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
-use pactfs_job_api::reads::TaskRows;
 use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
@@ -143,13 +142,15 @@ impl RunningAttempt {
         let (input_bytes, printed) = ran?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
-        let (rows, link_targets) = TaskRows::collect(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
+        let (rows, link_targets, commit_adds_rows) =
+            self.collect_rows(used_txn.then_some(&txn), snapshots, data.as_deref()).await?;
         Ok(CommandResults {
             txn,
             used_txn,
             input_bytes,
             printed,
             rows,
+            commit_adds_rows,
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: Some(folder),

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_job_api::Stage;
 use pactfs_job_api::protocol::Input;
-use pactfs_job_api::reads::TaskRows;
 use pactfs_records::Sorter;
 use pactfs_shuffle::ReduceInput;
 
@@ -51,13 +50,15 @@ impl RunningAttempt {
         };
         drop(slot);
         self.note_exit();
-        let (rows, _) = TaskRows::collect(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
+        let (rows, _, commit_adds_rows) =
+            self.collect_rows(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
         Ok(CommandResults {
             txn,
             used_txn,
             input_bytes,
             printed,
             rows,
+            commit_adds_rows,
             output_bytes: 0,
             last_ops: Vec::new(),
             folder: None,

@@ -5,7 +5,8 @@ use std::hash::BuildHasher;
 use super::reads::READS_MAX;
 use super::trace::OpEffect;
 use crate::limits::too_large;
-use pactfs_types::op::{Answer, Fields, Op, StepResult};
+use pactfs_types::op::{Answer, Fields, IfExists, Op, StepResult};
+use pactfs_types::used_rows::ReadRow;
 use pactfs_types::{Error, InodeId, NAME_BYTES_MAX, Result, TaskLabel};
 use rustc_hash::FxBuildHasher;
 
@@ -143,6 +144,14 @@ impl Transaction {
             }
             Op::Guard { path, guard } => return self.guard(path, *guard).map(|()| Answer::Done),
             Op::DescribeRows => return self.used_rows().map(|rows| Answer::Rows(rows.map(Box::new))),
+            Op::CreateRecord { path, note } => {
+                let mut rows = self.used_rows()?;
+                // Those are for the worker, and no part of a record.
+                rows.iter_mut().for_each(|rows| rows.read.retain(|row| !matches!(row, ReadRow::LinkTarget(_))));
+                self.create(path, IfExists::Refuse, None)?;
+                self.write_note(path, &note.fill(rows.as_ref()))?;
+                return Ok(Answer::Rows(rows.map(Box::new)));
+            }
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, ranges } => return self.has_read(path, ranges).map(|()| Answer::Done),

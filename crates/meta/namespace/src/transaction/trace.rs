@@ -186,6 +186,7 @@ impl Trace {
         // Those of an operation that was refused may not have been checked.
         let with = |access, detail: &str| Access { detail: Some(format!("{detail:.PATH_BYTES_MAX$}")), ..access };
         match op {
+            Op::CreateRecord { path, .. } => on(Action::Create, path),
             Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Revalidate { path, .. } => on(Action::Read, path),
             Op::Stat { path, .. }
             | Op::StatFields { path, .. }
