@@ -23,7 +23,9 @@ use crate::revoked::Revoked;
 use crate::{Channel, Credentials, KnownNamenodes};
 
 /// How long a namenode holds a poll for want of news.
-pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(8);
+pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(12);
+/// A poll sends no keepalive probes, so this bounds how long a cut or a vanished machine goes unnoticed.
+const POLL_TIME_MAX: Duration = Duration::from_secs(14);
 /// For a namenode that does not answer.
 const RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), max: Duration::from_secs(2) };
 /// The same while none has yet, since the node admits nobody until then.
@@ -127,7 +129,7 @@ impl RevocationList {
             let remembered = (network.identity().role == Role::Datanode).then(|| Box::new(self.remembered()));
             let request =
                 Request::Revocations { other_than: digest, list_version: Some(namenodes.version()), remembered };
-            let answer = namenode.long_poll(&request, REVOCATIONS_HOLD_TIME * 3 / 2, std::future::pending()).await;
+            let answer = namenode.long_poll(&request, POLL_TIME_MAX, std::future::pending()).await;
             namenodes.note_poll(at.name, &answer);
             match answer {
                 Ok(Ok(Response::Revocations(list))) => {

@@ -208,7 +208,7 @@ async fn answer_calls<P, H, F>(
 /// A future has room for its largest state, often tens of KiB, and every move copies all of that. With the allocation made
 /// first, the compiler builds the future there and writes only its arguments.
 #[inline(never)]
-fn box_in_place<F>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
+pub fn box_in_place<F>(make: impl FnOnce() -> F) -> Pin<Box<F>> {
     let room = Box::new_uninit();
     Box::into_pin(Box::write(room, make()))
 }

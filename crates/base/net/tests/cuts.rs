@@ -204,3 +204,15 @@ async fn a_request_and_its_answer_take_one_segment_each_and_ready_requests_share
     tokio::join!(join_all((0..20).map(|_| channel.call(&(), LONG))), answering);
     assert!(data_segments() - before < 10);
 }
+
+#[tokio::test]
+async fn only_as_many_idle_connections_are_kept_as_the_process_has_asked_for() {
+    pactfs_net::keep_idle_connections(1);
+    let pairs = [Pair::new().await, Pair::new().await];
+    let open = || pairs.iter().filter(|pair| pair.channel.is_dialed()).count();
+    while open() == 2 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(open(), 1);
+}

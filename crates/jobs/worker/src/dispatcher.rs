@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use pactfs_client::Client;
-use pactfs_job_api::job::{JobId, Submitter};
+use pactfs_job_api::job::JobId;
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{
     Assignment, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, Input, News, Order, Orders,
@@ -27,7 +27,7 @@ use crate::config::WorkerConfig;
 use crate::context::{LocalJob, WorkerContext};
 use crate::reporting::heartbeat::Pulse;
 
-/// A submitter's session is kept for this long after their last job here, since opening one costs a commit.
+/// The jobs' shared session is kept for this long after the last of them, since opening one costs a commit.
 const SESSION_KEPT: Duration = Duration::from_secs(30);
 
 const DRAIN_PAUSE: Duration = Duration::from_millis(200);
@@ -43,14 +43,14 @@ pub(crate) struct OrderDispatcher {
     pulse: Arc<Pulse>,
     jobs: FxHashMap<JobId, Arc<LocalJob>>,
     routes: FxHashMap<JobId, PendingRoutes>,
-    /// Each with the last time at which it had a job.
-    submitters: FxHashMap<Submitter, (Client, pactfs_host::Instant)>,
+    /// A job's client, which keeps the session open, and the last time at which there was a job.
+    session: Option<(Client, pactfs_host::Instant)>,
 }
 
 impl OrderDispatcher {
     pub fn new(context: Arc<WorkerContext>, client: Client, scripts: Option<ScriptRunner>, pulse: Arc<Pulse>) -> Self {
-        let (jobs, routes, submitters) = Default::default();
-        Self { context, client, scripts, pulse, jobs, routes, submitters }
+        let (jobs, routes, session) = Default::default();
+        Self { context, client, scripts, pulse, jobs, routes, session }
     }
 
     /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
@@ -140,9 +140,8 @@ impl OrderDispatcher {
         match order {
             Order::Learn(job) => {
                 self.tidy();
-                let acting = || (self.client.acting_on(job.warrant()), self.context.host.now());
-                let client =
-                    self.submitters.entry(job.submitter()).or_insert_with(acting).0.with_warrant(job.warrant());
+                let client = self.client.acting_on(job.warrant());
+                self.session = Some((client.clone(), self.context.host.now()));
                 self.context.shuffle_store.learn(&job, &client);
                 let (folder, earlier_rounds, placement) = (OnceCell::new(), OnceCell::new(), OnceCell::new());
                 let snapshot = client.cached_at(&job.pin);
@@ -193,10 +192,10 @@ impl OrderDispatcher {
 
     fn tidy(&mut self) {
         let now = self.context.host.now();
-        for job in self.jobs.values() {
-            self.submitters.get_mut(&job.job.submitter()).expect("added with the job").1 = now;
+        if let Some((_, last_used)) = self.session.as_mut().filter(|_| !self.jobs.is_empty()) {
+            *last_used = now;
         }
-        self.submitters.retain(|_, (_, last_used)| now - *last_used < SESSION_KEPT);
+        self.session.take_if(|(_, last_used)| now - *last_used >= SESSION_KEPT);
         self.scripts.iter_mut().for_each(ScriptRunner::tidy);
         self.context.runner.processes().inspect(|processes| processes.supervisors.dismiss_unused());
     }

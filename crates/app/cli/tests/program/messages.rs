@@ -119,19 +119,19 @@ fn segments_of(pids: &[u32]) -> u64 {
 }
 
 #[test]
-fn an_idle_datanode_is_nearly_silent() {
-    const SEGMENTS_PER_SECOND_MAX: f64 = 6.5;
-    let cluster = Cluster::new();
-    let nodes = cluster.ps();
-    let pids = Vec::from_iter(nodes.iter().filter(|node| *node.name == *"dn1").filter_map(|node| node.pid));
+fn an_idle_storage_node_is_nearly_silent() {
+    const SEGMENTS_PER_SECOND_MAX: f64 = 12.0;
+    let cluster = Cluster::with(ClusterShape { schedulers: 2, workers: 1, slots: Some(1), ..small() });
+    let nodes = ["dn1", "worker1"].map(|name| cluster.node(name).unwrap());
+    let pids = Vec::from_iter(nodes.iter().flat_map(|node| node.pid.iter().chain(&node.executors).copied()));
     let mut seen = Vec::new();
     let keeps_budget = (0..RUNS_MAX).any(|_| {
         let (began, before) = (Instant::now(), segments_of(&pids));
-        std::thread::sleep(Duration::from_secs(8));
+        std::thread::sleep(Duration::from_secs(12));
         // A connection that has closed takes its count with it.
         let rate = segments_of(&pids).saturating_sub(before) as f64 / began.elapsed().as_secs_f64();
         seen.push(rate);
-        (2.0..=SEGMENTS_PER_SECOND_MAX).contains(&rate)
+        (SEGMENTS_PER_SECOND_MAX / 2.0..=SEGMENTS_PER_SECOND_MAX).contains(&rate)
     });
-    assert!(keeps_budget, "it took {seen:?} segments a second");
+    assert!(keeps_budget, "a datanode and a worker took {seen:?} segments a second");
 }

@@ -19,7 +19,7 @@ use futures::FutureExt;
 use pactfs_audit::AuditLog;
 use pactfs_host::{Disk, Host, Listener, Network, Task};
 use pactfs_namespace::ReadView;
-use pactfs_net::{Call, KnownNamenodes, REVOCATIONS_HOLD_TIME, Reply, RevocationList, serve};
+use pactfs_net::{Call, KnownNamenodes, REVOCATIONS_HOLD_TIME, Reply, RevocationList, box_in_place, serve};
 use pactfs_replica::Replica;
 use pactfs_store::Store;
 use pactfs_types::block_manager::{self, Space};
@@ -300,7 +300,10 @@ impl NamenodeState {
                 Ok(Box::pin(self.long_poll(REVOCATIONS_HOLD_TIME, list_version, news)).await.unwrap_or(Response::Done))
             }
             // Boxed, or every query would carry room for the largest of the others.
-            _ => Box::pin(self.coordinator().ok_or(Refusal::NotCoordinator)?.answer(call, class)).await,
+            _ => {
+                let coordinator = self.coordinator().ok_or(Refusal::NotCoordinator)?;
+                box_in_place(|| coordinator.answer(call, class)).await
+            }
         }
     }
 
