@@ -32,6 +32,9 @@ The simulator's `--members` failed 10 of its first 71 seeds. None was a loss or 
 
 A later review, and 1,000 new seeds with 5,791 changes, found nothing in the election. The review found that a restore brought back its backup's list, with namenodes that had been retired since. That row is now left out.
 
+A later seed found that a copy of a request to join, delayed for some seconds, put back a namenode that had been retired meanwhile. It stayed listed and barred, so a cold start waited for it.
+A request now quotes the version of the list that it starts from, and takes no step from any other.
+
 Of the two planted bugs, seed 2 caught `members_list_forgotten`. `members_no_referral` was missed by 200 seeds, because retired namenodes ran on in the simulator, and referred callers themselves.
 Most runs now end with one more restart, without them, and new clients read everything. Then 24 of 50 seeds caught it, and 300 passed without it.
 

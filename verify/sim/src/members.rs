@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pactfs_client::Client;
 use pactfs_types::ErrorKind;
-use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::coordinator::Response;
 use pactfs_types::namenodes::NamenodeChange;
 
 use crate::knobs::namenode_address;
@@ -61,13 +61,13 @@ pub async fn change_namenodes(world: &Arc<World>, operator: &Client) -> Result<(
 
 async fn see_through(world: &World, operator: &Client, change: NamenodeChange) -> Result<(), String> {
     tracing::info!(?change, "OPERATOR");
-    let (request, mut last) = (Request::ChangeNamenodes(Box::new(change)), None);
+    let mut last = None;
     let asking = async {
         loop {
-            match operator.request(&request).await {
+            match operator.change_namenodes(&change).await {
                 Ok(Response::Done) => return Ok(()),
                 Err(error) if error.kind == ErrorKind::Invalid => {
-                    return Err(format!("{request:?} is refused: {error}"));
+                    return Err(format!("{change:?} is refused: {error}"));
                 }
                 other => last = Some(other),
             }
@@ -75,7 +75,7 @@ async fn see_through(world: &World, operator: &Client, change: NamenodeChange) -
         }
     };
     let asked = world.host.timeout(CHANGE_TIME, asking).await;
-    asked.map_err(|_| format!("waited {CHANGE_TIME:?} in vain for {request:?}: {last:?}"))?
+    asked.map_err(|_| format!("waited {CHANGE_TIME:?} in vain for {change:?}: {last:?}"))?
 }
 
 /// Every node restarts from the file that it was first given.

@@ -172,7 +172,10 @@ pub enum Request {
     LoadBackup(Box<LoadRequest>),
     /// Takes what steps it can towards this. Answered by `Done`, or by `Waiting` if it must be asked again. For
     /// administrators. Since format 4.
-    ChangeNamenodes(Box<NamenodeChange>),
+    ///
+    /// It takes no step unless the list still has this version, and then answers `Namenodes`. So a copy of the request that
+    /// arrives late cannot undo a later change.
+    ChangeNamenodes(Box<NamenodeChange>, Option<u64>),
     /// The coordinator asks this of the other namenodes. Answered by `Namenodes`, or refused as busy until that list is on
     /// the disk. Since format 4.
     StoredNamenodes,

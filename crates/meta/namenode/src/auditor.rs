@@ -124,7 +124,7 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
     };
     Some(match request {
         Request::DeclareLost { namenode: Some(namenode) } => format!("admin declare-lost {namenode}"),
-        Request::ChangeNamenodes(change) => match &**change {
+        Request::ChangeNamenodes(change, _) => match &**change {
             NamenodeChange::Join(new) => format!("node join {} --addr {}", new.name, new.addr),
             NamenodeChange::Retire(names) => {
                 names.iter().fold("node retire".to_owned(), |words, name| words + " " + name)

@@ -10,6 +10,7 @@ use pactfs_types::config::{Layout, NamenodeAddress, Roster};
 use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, Response, Status};
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
+use pactfs_types::namenodes::NamenodeChange;
 use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, accounts, block_manager};
 
 use super::backend::{Autocommit, Backend};
@@ -199,7 +200,7 @@ impl Client {
             )
             | Request::Accounts(ChangeUser { .. } | RevokeNode(_))
             | Request::Finalize(_)
-            | Request::ChangeNamenodes(_) => {
+            | Request::ChangeNamenodes(..) => {
                 self.check_run_lasts().await?;
                 self.login.cluster.order(request).await
             }
@@ -209,6 +210,20 @@ impl Client {
             }
             _ => self.login.cluster.ask(request).await,
         }
+    }
+
+    /// Takes what steps can now be taken towards `change`. The answer is `Done`, or `Waiting` if this must be called again.
+    pub async fn change_namenodes(&self, change: &NamenodeChange) -> Result<Response> {
+        let ask =
+            |version| async move { self.request(&Request::ChangeNamenodes(Box::new(change.clone()), version)).await };
+        let answer = match ask(None).await? {
+            Response::Namenodes(list) => ask(Some(list.version)).await?,
+            answer => answer,
+        };
+        Ok(match answer {
+            Response::Namenodes(_) => Response::Waiting("the list of namenodes has just changed".to_owned()),
+            answer => answer,
+        })
     }
 
     /// Compares the name-replicas, for as long as that takes. One that cannot be compared is tried again until the timeout.

@@ -123,9 +123,9 @@ fn with_folders_client(context: &Context, dir: &Path, work: impl AsyncFnOnce(&Cl
 }
 
 async fn see_through(client: &Client, change: NamenodeChange) -> Result<()> {
-    let (request, began) = (Request::ChangeNamenodes(Box::new(change)), Instant::now());
+    let began = Instant::now();
     let why = loop {
-        match client.request(&request).await {
+        match client.change_namenodes(&change).await {
             Ok(Response::Done) => return Ok(()),
             Ok(Response::Waiting(why)) if began.elapsed() > client.timeout() => break why,
             Ok(Response::Waiting(_)) => tokio::time::sleep(ASKING_PAUSE).await,

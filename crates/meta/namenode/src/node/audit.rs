@@ -49,6 +49,8 @@ impl NamenodeState {
             {
                 self.auditor.note_refusal(&peer, None, described, error);
             }
+            // It has only been told which list to quote.
+            (Ok(Response::Namenodes(_)), _) => {}
             (Ok(response), Some(described)) => {
                 let is_polled =
                     matches!(response, Response::Waiting(_) | Response::BlockManager(Waiting(_) | Rebalancing { .. }));

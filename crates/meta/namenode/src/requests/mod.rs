@@ -174,7 +174,7 @@ impl Coordinator {
             }
             Request::Backup(request) => Ok(Response::Backup(Box::new(self.serve_backup(peer, *request).await?))),
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
-            Request::ChangeNamenodes(change) => self.change_namenodes(peer, &change).await,
+            Request::ChangeNamenodes(change, version) => self.change_namenodes(peer, &change, version).await,
             Request::Query { .. }
             | Request::StoredNamenodes
             | Request::Revocations { .. }

@@ -2,6 +2,7 @@
 //!
 //! Each step is committed as a row before anyone goes by it, so all lists form one line. None is taken until every namenode
 //! that stays has the last on its disk. All that is needed to go on is in the list, so any coordinator can.
+//! A request quotes the version that it starts from, as in a compare-and-swap.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ impl Coordinator {
         self: &Arc<Self>,
         peer: &Identity,
         change: &NamenodeChange,
+        mut expected_version: Option<u64>,
     ) -> Result<Response, Refusal> {
         require_admin(peer)?;
         if ReadView::newest(&self.store).format_in_force() < Some(Format(4)) {
@@ -50,8 +52,12 @@ impl Coordinator {
                     "{name} has yet to leave the view, which takes a running arbiter"
                 )));
             }
+            if expected_version != Some(list.version) {
+                return Ok(Response::Namenodes(NamenodeList::clone(&list)));
+            }
             // A reign is at least the time at which it began, so no version is used twice even if every disk is rolled back.
             next.version = next.version.max(self.leadership.reign().0);
+            expected_version = Some(next.version);
             self.change(move |this, draft| {
                 if txn_table::namenodes(draft.view()).version <= list.version {
                     txn_table::set_namenodes(draft, &next);

@@ -536,3 +536,30 @@ async fn only_so_many_of_a_users_requests_wait_for_leases() {
     while requests.next().await.is_some() {}
     eve.take_lease(inode).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_request_to_join_does_not_bring_back_a_retired_namenode() {
+    use pactfs_types::namenodes::NamenodeChange;
+
+    let namenodes = Namenodes::start(|_| ());
+    let admin = namenodes.session(Role::Admin, "admin").await;
+    let (addr, peer_addr) = ("127.0.0.1:1".to_owned(), "127.0.0.1:2".to_owned());
+    let newcomer = NamenodeAddress { name: "nn3".parse().unwrap(), addr, peer_addr };
+    // Returns the first request that took a step.
+    let see_through = async |change: NamenodeChange| {
+        let (mut version, mut first) = (None, None);
+        loop {
+            let request = Request::ChangeNamenodes(Box::new(change.clone()), version);
+            first = first.or(version.map(|_| request.clone()));
+            match admin.ask(request).await.unwrap() {
+                Response::Done => return first.unwrap(),
+                Response::Namenodes(list) => version = Some(list.version),
+                _ => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let joining = see_through(NamenodeChange::Join(newcomer.clone())).await;
+    see_through(NamenodeChange::Retire(vec![newcomer.name])).await;
+    let answer = admin.ask(joining).await;
+    assert!(matches!(&answer, Ok(Response::Namenodes(list)) if list.get(newcomer.name).is_none()), "{answer:?}");
+}
