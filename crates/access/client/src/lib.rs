@@ -99,5 +99,6 @@ pub use join::{
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
 pub use txn::file_pins::ChangedFiles;
+pub use txn::login::CommitCheck;
 pub use txn::named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

@@ -23,7 +23,7 @@ const PAGE_BYTES: usize = 8 << 10;
 /// A piece this large wastes at most an eighth by keeping its first and last pages whole.
 const UNCOPIED_BYTES_MIN: usize = 16 * PAGE_BYTES;
 /// A larger run goes straight to the filesystem, since a local one is written whole before it is uploaded.
-const HELD_BYTES_MAX: u64 = 128 << 20;
+const HELD_BYTES_MAX: u64 = 512 << 20;
 /// Runs leave a tenth of the disk to tasks, or this much if that is less.
 const RESERVE_BYTES_MAX: u64 = 16 << 30;
 

@@ -10,6 +10,11 @@ use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use pactfs_types::config::Roster;
 
+const SORT_BYTES_MIN: usize = 64 << 20;
+const RUN_BYTES_PER_SLOT_MIN: usize = 16 << 20;
+/// Enough to sort what a map prints for a split of 256 MiB.
+const SHUFFLE_BYTES_PER_SLOT_MAX: u64 = 512 << 20;
+
 pub struct WorkerConfig {
     pub name: NodeName,
     pub roster: Roster,
@@ -46,17 +51,12 @@ pub struct WorkerConfig {
     pub grace: Duration,
     /// How long attempts wait for a worker that has gone to be started again.
     pub restart_grace: Duration,
-    /// The memory that one sort or merge may use before it turns to the disk.
-    pub sort_bytes: usize,
-    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
-    pub run_memory_bytes: usize,
 }
 
 impl WorkerConfig {
     pub const TASK_PROCESSES: u32 = 4096;
 
     pub fn new(name: NodeName, roster: Roster, folder: PathBuf, slots: u32, host: String, addr: String) -> Self {
-        let run_memory_bytes = slots.min(16) as usize * (32 << 20);
         let memory_bytes = pactfs_host::memory_bytes();
         Self {
             name,
@@ -78,9 +78,23 @@ impl WorkerConfig {
             machine_folders: Vec::new(),
             slurm_commands: &[],
             owns_cgroup: false,
-            sort_bytes: 64 << 20,
-            run_memory_bytes,
         }
+    }
+
+    /// The memory that one sort or merge may use before it turns to the disk. It is taken only as needed.
+    pub(crate) fn sort_bytes(&self) -> usize {
+        self.shuffle_bytes_per_slot().max(SORT_BYTES_MIN)
+    }
+
+    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
+    pub(crate) fn run_memory_bytes(&self) -> usize {
+        self.shuffle_bytes_per_slot().max(RUN_BYTES_PER_SLOT_MIN) * self.slots as usize
+    }
+
+    /// Sorts and runs each get an eighth of the memory. `memory_bytes` may promise tasks more than the machine has.
+    fn shuffle_bytes_per_slot(&self) -> usize {
+        let eighth = self.memory_bytes.min(pactfs_host::memory_bytes()) / 8;
+        (eighth / u64::from(self.slots.max(1))).min(SHUFFLE_BYTES_PER_SLOT_MAX) as usize
     }
 
     /// The memory for the indexes of shelved runs. Further runs are saved, and as much again caches the indexes of those.

@@ -25,6 +25,7 @@
 //! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
 //! | `leftovers`, `machine_lock` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `supervisor` | starting a command's processes, limiting them, and making sure that they end |
+//! | `writeback`, `loss_probe` | noticing that a scratch disk has lost a write |
 //! | `config`, `error`, `script`, `trees` | settings, an attempt's errors, the simulator's stand-in for commands, and tree walks |
 
 #![deny(unsafe_code)]
@@ -40,6 +41,7 @@ mod dispatcher;
 mod error;
 #[expect(unsafe_code, reason = "it removes System V objects with raw calls")]
 mod leftovers;
+mod loss_probe;
 mod machine_lock;
 mod outputs;
 mod placement;
@@ -147,7 +149,7 @@ impl Worker {
         Self::start_with(host, network, listener, heartbeats, config, runner, Some(takeover))
     }
 
-    /// For the simulator: a worker that starts no process and uses no folder. Its runs must fit in `run_memory_bytes`.
+    /// For the simulator: a worker that starts no process and uses no folder. Its runs must fit in memory.
     pub fn start_scripted(
         host: Host,
         network: Arc<dyn Network>,
@@ -180,7 +182,7 @@ impl Worker {
             host: host.clone(),
             slots: Arc::new(Semaphore::new(config.slots as usize)),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
-            budget: SortBudget { memory_bytes: config.sort_bytes, scratch },
+            budget: SortBudget { memory_bytes: config.sort_bytes(), scratch },
             devices: Arc::new(Devices {
                 offered: config.counted.clone(),
                 folder: config.folder.with_file_name("devices"),
@@ -202,7 +204,7 @@ impl Worker {
                 link(),
                 config.name,
                 runs,
-                (config.run_memory_bytes, config.index_bytes()),
+                (config.run_memory_bytes(), config.index_bytes()),
             )?),
         });
         // An attempt may hold hours of work, and nobody sits waiting for its requests.

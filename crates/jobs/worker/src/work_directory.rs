@@ -23,6 +23,7 @@ use std::fmt::Display;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,11 +38,13 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
+use crate::loss_probe::LossProbes;
 use crate::program::{self, closed_to_others};
 use crate::supervisor::launch::{Launch, SCRIPTS_TMP, TaskAccount};
 use crate::supervisor::limits::Limits;
 use crate::supervisor::{cgroup, strays};
 use crate::trees;
+use crate::writeback::WritebackCheck;
 
 /// All that a task under another account inherits, since the rest may hold secrets.
 const HARMLESS_VARIABLES: [&str; 3] = ["LANG", "LC_ALL", "TZ"];
@@ -68,6 +71,8 @@ pub(crate) struct WorkDirectory {
     slots: u32,
     accounts: Option<Accounts>,
     job_folders_made: AtomicU64,
+    opened: fs::File,
+    probes: LossProbes,
 }
 
 pub(crate) struct JobFolder {
@@ -153,6 +158,8 @@ impl WorkDirectory {
             hides_processes: config.hides_processes,
             slots: config.slots,
             cluster: config.cluster.clone(),
+            opened: fs::File::open(&folder)?,
+            probes: LossProbes::default(),
             folder,
             bash,
             pactfs,
@@ -191,6 +198,11 @@ impl WorkDirectory {
             limits: Limits { memory_bytes: Some(memory_bytes).filter(|&bytes| bytes > 0), ..self.limits },
             cgroups: self.cgroups.clone().map(Into::into),
         }
+    }
+
+    /// Starts to watch for lost writes, on behalf of the command that will have this `folder`. It blocks.
+    pub fn watch_writeback(&self, folder: &Path) -> io::Result<Arc<WritebackCheck>> {
+        WritebackCheck::begin(folder, self.probes.for_disk_of(self.opened.as_fd()))
     }
 
     pub fn has_accounts(&self) -> bool {

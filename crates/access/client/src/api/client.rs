@@ -21,7 +21,7 @@ use crate::config::{ClientConfig, Options};
 use crate::data::plane::DataPlane;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
-use crate::txn::login::Login;
+use crate::txn::login::{CommitCheck, Login};
 use crate::txn::named_cluster::check_joinable;
 use crate::txn::owned::OwnedTxn;
 use crate::txn::run_fence;
@@ -57,6 +57,12 @@ impl Client {
             self.transact(|txn| async move { txn.stat(&FsPath::root()).await }).await?;
         }
         Ok(())
+    }
+
+    /// Runs `check` before each commit, of this client and its clones. If it fails, the transaction aborts with its error.
+    /// Only the first call counts.
+    pub fn check_before_commits(&self, check: CommitCheck) {
+        self.login.check_before_commits(check);
     }
 
     /// A client on any host and network, such as a node's own or the simulator's.

@@ -135,7 +135,7 @@ impl LockHolder {
     /// A change that can commit only while the locks stand.
     pub fn change(&self) -> Change {
         let (login, session) = (self.client.login.clone(), self.session.clone());
-        let driver = session.begin(&login.plane, Start::Fresh, login.warrant().cloned());
+        let driver = login.begin(&session, Start::Fresh);
         Change::alone_in(Arc::new(OwnedTxn { driver, session, login }))
     }
 

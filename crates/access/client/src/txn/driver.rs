@@ -8,7 +8,7 @@ mod coalescing;
 mod sending;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 
 use super::deferred_writes::{DeferredWrites, Prediction};
 use super::footprint::WriteFootprint;
+use super::login::CommitCheck;
 use super::request_log::RequestLog;
 use crate::data::cache::CachedVersion;
 use crate::data::locations::Locations;
@@ -64,6 +65,8 @@ pub struct Driver {
     pub revalidated: Mutex<BTreeMap<FsPath, Option<CachedVersion>>>,
     /// Only a reader uses these, since all of a region counts as read.
     pub locations: Locations,
+    /// That of its login, if that has one.
+    pub commit_check: OnceLock<CommitCheck>,
     /// Called once, when it will send no more commits.
     on_end: Box<dyn Fn() + Send + Sync>,
     state: Mutex<State>,
@@ -145,6 +148,7 @@ impl Driver {
             warrant,
             revalidated: Mutex::default(),
             locations: Locations::new(MISSES_BEFORE_LOCATING),
+            commit_check: OnceLock::new(),
             on_end: Box::new(on_end),
             state: Mutex::new(state),
             has_ended: Notify::new(),
@@ -342,6 +346,12 @@ impl Driver {
     }
 
     pub async fn commit(self: &Arc<Self>, last: PendingStep) -> Result<()> {
+        if let Some(check) = self.commit_check.get()
+            && let Err(error) = check().await
+        {
+            // If an earlier call has sent the commit, the outcome is still that one's.
+            self.give_up_if_open(error);
+        }
         let pending_steps = vec![last];
         let has_ops = !pending_steps[0].ops.is_empty();
         let size = check_size(&pending_steps, COMMIT_VALUES_MAX);

@@ -4,11 +4,13 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use pactfs_types::coordinator::{Request, Response};
+use futures::future::BoxFuture;
+use pactfs_types::coordinator::{Request, Response, Start};
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Result, SessionId};
 use parking_lot::Mutex;
 
+use super::driver::Driver;
 use super::lock_claims::{LockClaim, LockClaims};
 use super::session::ClientSession;
 use crate::data::plane::DataPlane;
@@ -40,7 +42,11 @@ struct SessionSlot {
     fence: OnceLock<Warrant>,
     /// A worker's shared session, for as long as any of its jobs has a login.
     for_jobs: Mutex<Weak<SessionSlot>>,
+    commit_check: OnceLock<CommitCheck>,
 }
+
+/// See [`Client::check_before_commits`](crate::Client::check_before_commits).
+pub type CommitCheck = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 impl Login {
     pub fn new(plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {
@@ -77,6 +83,7 @@ impl Login {
             slot: Arc::new(SessionSlot {
                 only: Some(session),
                 fence: self.slot.fence.clone(),
+                commit_check: self.slot.commit_check.clone(),
                 ..SessionSlot::default()
             }),
         })
@@ -109,6 +116,18 @@ impl Login {
     /// Its transactions keep its own rights, but commit only while this warrant is good.
     pub fn fence_by(&self, warrant: Warrant) {
         _ = self.slot.fence.set(warrant);
+    }
+
+    /// Only the first call counts.
+    pub fn check_before_commits(&self, check: CommitCheck) {
+        _ = self.slot.commit_check.set(check);
+    }
+
+    /// Begins a transaction in one of its sessions.
+    pub fn begin(&self, session: &Arc<ClientSession>, start: Start) -> Arc<Driver> {
+        let driver = session.begin(&self.plane, start, self.warrant().cloned());
+        self.slot.commit_check.get().into_iter().for_each(|check| _ = driver.commit_check.set(check.clone()));
+        driver
     }
 
     pub fn follow_locks(&self) {

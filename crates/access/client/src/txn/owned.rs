@@ -37,7 +37,7 @@ impl OwnedTxn {
     }
 
     fn new(login: &Arc<Login>, session: Arc<ClientSession>, start: Start) -> Arc<Self> {
-        let driver = session.begin(&login.plane, start, login.warrant().cloned());
+        let driver = login.begin(&session, start);
         Arc::new(Self { driver, session, login: login.clone() })
     }
 }

@@ -172,7 +172,9 @@ impl RunningAttempt {
         let (job_folder, id) = (self.job.folder(&self.context.host, processes).await?, self.assignment.attempt.id);
         let mounts = self.job.job.spec.mounts();
         let bundle = if job_folder.is_damaged() { Some(self.job.bundle().await?) } else { None };
-        let prepare = move || job_folder.attempt_folder(id, mounts, bundle, WritebackCheck::begin);
+        let processes = processes.clone();
+        let watch = move |folder: &Path| processes.work_directory.watch_writeback(folder);
+        let prepare = move || job_folder.attempt_folder(id, mounts, bundle, watch);
         Ok(self.context.host.blocking(prepare).await?)
     }
 

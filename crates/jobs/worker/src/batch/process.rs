@@ -75,9 +75,11 @@ impl PreparedRun {
         scheduler: ScriptClient,
     ) -> AttemptResult<Self> {
         let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
+        let watcher = processes.clone();
         let making = host.blocking(move || {
             let home = folder.script_home(id)?;
-            io::Result::Ok((WritebackCheck::begin(&home.folder.path)?, home, folder.script_folder(id, &content)?))
+            let writeback = watcher.work_directory.watch_writeback(&home.folder.path)?;
+            io::Result::Ok((writeback, home, folder.script_folder(id, &content)?))
         });
         let (folders, site) = tokio::join!(making, client.site());
         let ((writeback, home, (control, script)), site) = (folders?, site?.unwrap_or_default());
@@ -88,6 +90,9 @@ impl PreparedRun {
         }
         let devices = Arc::new(take_devices(context, &run.status.spec).await?);
         let trouble = Arc::new(CommandTrouble::new(control.path.join(TROUBLE_FILE)));
+        if !run.status.spec.atomic {
+            check_disks_before_commits(&host, &client, &writeback, &trouble);
+        }
         let rights = RunRights {
             scheduler,
             client: (!run.status.spec.atomic).then(|| client.clone()),
@@ -270,6 +275,25 @@ impl PreparedRun {
             note: String::new(),
         })
     }
+}
+
+/// An ordinary script commits as it goes, and its worker may not live to ask the disks at its end. A later run could then take
+/// the zeros of a lost write for finished work. So nothing commits after a loss, and the script is killed.
+fn check_disks_before_commits(
+    host: &Host,
+    client: &Client,
+    writeback: &Arc<WritebackCheck>,
+    trouble: &Arc<CommandTrouble>,
+) {
+    let (host, writeback, trouble) = (host.clone(), writeback.clone(), trouble.clone());
+    client.check_before_commits(Arc::new(move || {
+        let (host, writeback, trouble) = (host.clone(), writeback.clone(), trouble.clone());
+        Box::pin(async move {
+            let checked = writeback.before_commit(&host).await;
+            let checked = checked.map_err(|lost| pactfs_types::Error::corrupt(lost.to_string()));
+            checked.inspect_err(|lost| _ = trouble.interruption.set(lost.clone()))
+        })
+    }));
 }
 
 /// The scheduler has counted them as free, so their last holder is on its way out.

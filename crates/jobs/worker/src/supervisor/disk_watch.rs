@@ -7,7 +7,7 @@
 //! One command that fills a disk should not stop all others. So a folder to which nothing is written has a far smaller margin,
 //! which is only for making a first file there.
 
-use std::fs;
+use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -66,19 +66,16 @@ impl DiskWatch {
         Self { folders, gap: LOOK_GAP_MIN }
     }
 
-    /// A folder on each watched disk but that of the command's own folder. The command may have yet to make its `TMPDIR`.
-    pub fn open_others(&self) -> Vec<OwnedFd> {
-        let (own, others) = self.folders.split_first().expect("its own folder comes first");
+    /// A folder on the disk of its `TMPDIR`, unless that is the disk of its own folder. The command may have yet to make its `TMPDIR`.
+    pub fn open_other(&self) -> Option<File> {
+        let [own, temporary] = &self.folders[..] else { return None };
         let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
-        let open = |folder: &WatchedFolder| {
-            let path = own.path.join(&folder.path);
-            let path = path.ancestors().find(|it| it.exists())?;
-            if device(path) == device(&own.path) || is_in_pactfs_mount(path).unwrap_or(true) {
-                return None;
-            }
-            rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()
-        };
-        others.iter().filter_map(open).collect()
+        let path = own.path.join(&temporary.path);
+        let (path, its_device) = path.ancestors().find_map(|path| Some((path, device(path)?)))?;
+        if Some(its_device) == device(&own.path) || is_in_pactfs_mount(path).unwrap_or(true) {
+            return None;
+        }
+        rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
     }
 
     pub fn look(&mut self) -> Result<(), Excess> {

@@ -98,11 +98,12 @@ impl Launch {
 
     /// Whether a variable names a folder on which its account has these bits of a mode.
     fn may_use(&self, variable: &str, bits: u32) -> bool {
-        let is_open = |it: &Metadata| {
-            self.account.as_ref().is_none_or(|account| it.uid() == account.id || it.mode() & bits == bits)
-        };
         let given = self.environment.iter().rfind(|(name, _)| name == variable);
-        given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && is_open(&it))
+        given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && self.has_rights(&it, bits))
+    }
+
+    pub(super) fn has_rights(&self, file: &Metadata, bits: u32) -> bool {
+        self.account.as_ref().is_none_or(|account| file.uid() == account.id || file.mode() & bits == bits)
     }
 
     /// A batch script's `TMPDIR`.

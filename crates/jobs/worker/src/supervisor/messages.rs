@@ -19,7 +19,7 @@ use super::launch::Launch;
 use super::limits::Excess;
 use super::namespace::NamespacePlan;
 
-const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(3));
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum SupervisorOrder {
@@ -27,7 +27,7 @@ pub(super) enum SupervisorOrder {
     Isolate(NamespacePlan),
     /// For the next command. Answered by `Ready`, with the mount's device and its top folder.
     MountFuse { for_other_accounts: bool },
-    /// It comes with stdin, stdout and stderr. Answered by `Ready`, with a folder on the disk of its `TMPDIR` if that is another.
+    /// It comes with stdin, stdout and stderr. Answered by `Disks`.
     Launch(Box<Launch>),
     /// It is ignored if the command has just ended.
     Interrupt(Interruption),
@@ -45,10 +45,19 @@ pub(crate) enum Interruption {
 pub(super) enum SupervisorMessage {
     /// After an error the supervisor exits.
     Ready(Result<(), String>),
+    /// The scratch disks that the worker cannot watch by itself. For each comes a folder, and then its probe if it has one.
+    Disks(Vec<OpenedDisk>),
     /// A batch script's first comes as soon as it has started.
     Running(CommandSample),
     /// No process of the command is left.
     Ended(CommandEnd),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct OpenedDisk {
+    /// Whether it holds the command's own folder.
+    pub is_own: bool,
+    pub has_probe: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +92,7 @@ pub(super) fn frame(message: &impl Serialize) -> Bytes {
 }
 
 /// Returns how many of the bytes were sent.
-pub(super) fn send_with(socket: impl AsFd, bytes: &[u8], descriptors: &[OwnedFd]) -> io::Result<usize> {
+pub(super) fn send_with(socket: impl AsFd, bytes: &[u8], descriptors: &[impl AsFd]) -> io::Result<usize> {
     let descriptors = Vec::from_iter(descriptors.iter().map(AsFd::as_fd));
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = SendAncillaryBuffer::new(&mut space);

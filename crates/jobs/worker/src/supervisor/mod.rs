@@ -33,11 +33,12 @@ pub(crate) mod pool;
 pub(crate) mod procfs;
 pub(crate) mod strays;
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
@@ -54,11 +55,12 @@ use self::descendants::{Descendants, name_leaves};
 use self::disk_watch::DiskWatch;
 use self::launch::Launch;
 use self::limits::Excess;
-use self::messages::{Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with};
+use self::messages::{Interruption, OpenedDisk, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with};
 use self::meter::UsageMeter;
 use self::namespace::{Namespace, NamespacePlan};
 use self::passwd::AccountFiles;
 use self::strays::Tripwire;
+use crate::loss_probe::LossProbes;
 
 pub(crate) use self::messages::{CommandEnd, CommandSample, Exit};
 
@@ -98,12 +100,13 @@ struct Supervision {
     tripwire: Tripwire,
     namespace: Option<Namespace>,
     account_files: Option<AccountFiles>,
+    probes: LossProbes,
 }
 
 fn serve() -> io::Result<()> {
     shed_inheritance()?;
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None };
+    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None, probes: LossProbes::default() };
     loop {
         match receive(&mut supervision.worker)? {
             (SupervisorOrder::Isolate(plan), _) => supervision.isolate(plan)?,
@@ -130,14 +133,38 @@ impl Supervision {
     }
 
     fn answer(&mut self, result: io::Result<Vec<OwnedFd>>) -> io::Result<()> {
-        let frame = frame(&SupervisorMessage::Ready(result.as_ref().map(drop).map_err(ToString::to_string)));
-        let sent = send_with(&self.worker, &frame, result.as_deref().unwrap_or_default())?;
-        self.worker.write_all(&frame[sent..]).and(result.map(drop))
+        let ready = SupervisorMessage::Ready(result.as_ref().map(drop).map_err(ToString::to_string));
+        self.send(&ready, result.as_deref().unwrap_or_default()).and(result.map(drop))
+    }
+
+    fn send(&mut self, message: &SupervisorMessage, descriptors: &[impl AsFd]) -> io::Result<()> {
+        let frame = frame(message);
+        let sent = send_with(&self.worker, &frame, descriptors)?;
+        self.worker.write_all(&frame[sent..])
+    }
+
+    /// The worker watches these for lost writes. Only we see the command's `TMPDIR` as it does.
+    fn send_disks(&mut self, launch: &Launch, disks: &DiskWatch) -> io::Result<()> {
+        // A worker that is not root can make no probe, but within our user namespace we can.
+        let lends_probe = launch.batch.is_some() && !rustix::process::geteuid().is_root();
+        let above_own = Path::new(&launch.folder).parent().filter(|_| lends_probe).and_then(|it| File::open(it).ok());
+        let folders = above_own.map(|it| (true, it)).into_iter().chain(disks.open_other().map(|it| (false, it)));
+        let opened = Vec::from_iter(folders.map(|(is_own, folder)| {
+            let may_write = folder.metadata().is_ok_and(|it| launch.has_rights(&it, libc::S_IXOTH | libc::S_IWOTH));
+            let probe = may_write.then(|| self.probes.for_disk_of(folder.as_fd())).flatten();
+            (is_own, folder, probe)
+        }));
+        let (mut listed, mut descriptors) = (Vec::new(), Vec::new());
+        for (is_own, folder, probe) in &opened {
+            listed.push(OpenedDisk { is_own: *is_own, has_probe: probe.is_some() });
+            descriptors.extend([folder.as_fd()].into_iter().chain(probe.as_ref().map(|probe| probe.0.as_fd())));
+        }
+        self.send(&SupervisorMessage::Disks(listed), &descriptors)
     }
 
     fn run(&mut self, launch: &Launch, streams: Vec<OwnedFd>) -> io::Result<()> {
         let disks = DiskWatch::new(launch);
-        self.answer(Ok(disks.open_others()))?;
+        self.send_disks(launch, &disks)?;
         let ended = match self.start(launch, streams) {
             Ok((command, descendants, cgroup)) => {
                 self.tripwire.aim_at(command);

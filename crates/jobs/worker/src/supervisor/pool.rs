@@ -23,11 +23,12 @@ use tokio::task::JoinHandle;
 
 use super::launch::{Launch, TaskAccount};
 use super::messages::{
-    CommandEnd, CommandSample, Exit, Interruption, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
+    CommandEnd, CommandSample, Exit, Interruption, OpenedDisk, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
 };
 use super::namespace::NamespacePlan;
 use super::{PROGRAM_NAME, procfs};
-use crate::writeback::WritebackCheck;
+use crate::loss_probe::LossProbe;
+use crate::writeback::{ScratchDisk, WritebackCheck};
 
 /// A supervisor with nothing to do for this long is let go, so that an idle worker is one small process.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(10);
@@ -90,7 +91,7 @@ impl SupervisorPool {
         *supervisor.needed.lock() = Some(Box::new(needed));
         let writeback = supervisor.writeback.take();
         supervisor.launch(launch, streams).await?;
-        let disks = supervisor.answer().await?;
+        let disks = supervisor.disks().await?;
         if let Some(writeback) = writeback {
             writeback.add_disks(disks);
         }
@@ -166,18 +167,32 @@ impl Supervisor {
 
     async fn ask(&mut self, order: &SupervisorOrder) -> io::Result<Vec<OwnedFd>> {
         self.socket.write_all(&frame(order)).await?;
-        self.answer().await
+        match self.answer().await? {
+            (SupervisorMessage::Ready(result), descriptors) => result.map(|()| descriptors).map_err(io::Error::other),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
     }
 
-    async fn answer(&mut self) -> io::Result<Vec<OwnedFd>> {
+    /// The answer to a launch.
+    async fn disks(&mut self) -> io::Result<Vec<Arc<ScratchDisk>>> {
+        let (SupervisorMessage::Disks(listed), descriptors) = self.answer().await? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let mut descriptors = descriptors.into_iter();
+        let mut next = || descriptors.next().ok_or(Errno::MFILE);
+        let disk = |OpenedDisk { is_own, has_probe }| {
+            let (folder, probe) = (next()?, has_probe.then(&mut next).transpose()?);
+            Ok(ScratchDisk::new(is_own, folder, probe.map(|probe| Arc::new(LossProbe(probe)))))
+        };
+        listed.into_iter().map(disk).collect()
+    }
+
+    async fn answer(&mut self) -> io::Result<(SupervisorMessage, Vec<OwnedFd>)> {
         // Only the length, since another message may follow.
         let mut start = [0; 4];
         let (received, descriptors) =
             self.socket.async_io(Interest::READABLE, || receive_with(&self.socket, &mut start)).await?;
-        match receive(&mut start[..received].chain(&mut self.socket)).await? {
-            SupervisorMessage::Ready(result) => result.map(|()| descriptors).map_err(io::Error::other),
-            _ => Err(io::ErrorKind::InvalidData.into()),
-        }
+        Ok((receive(&mut start[..received].chain(&mut self.socket)).await?, descriptors))
     }
 
     async fn launch(&mut self, launch: Launch, streams: [OwnedFd; 3]) -> io::Result<()> {
@@ -201,7 +216,7 @@ impl Supervisor {
                 match receive(&mut reading).await? {
                     SupervisorMessage::Running(sample) => seen(sample),
                     SupervisorMessage::Ended(end) => return Ok(end),
-                    SupervisorMessage::Ready(_) => return Err(io::ErrorKind::InvalidData.into()),
+                    SupervisorMessage::Ready(_) | SupervisorMessage::Disks(_) => return Err(io::ErrorKind::InvalidData.into()),
                 }
             }
         };
