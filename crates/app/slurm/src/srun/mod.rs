@@ -1,7 +1,7 @@
 //! `srun`: one task, within the job that calls it. Each call is a *step*, with a number and streams of its own.
 
 mod cores;
-mod dead_mans_switch;
+mod reaper;
 mod relay;
 mod witness;
 
@@ -123,9 +123,9 @@ pub fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
     }
     let (run, wanted) = (variable("SLURM_RESTART_COUNT").unwrap_or(0), flags.cpus_per_task.unwrap_or(1));
     let take_cores = || HeldCores::take(job, run, wanted, variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted));
-    let cores = (flags.exclusive && !flags.overlap).then(take_cores).transpose()?;
+    let _cores = (flags.exclusive && !flags.overlap).then(take_cores).transpose()?;
     match relay::Step::start(command, streams) {
-        Ok(step) => step.finish(cores.as_ref()).context("cannot write the step's output"),
+        Ok(step) => step.finish().context("cannot write the step's output"),
         Err(error) => {
             login.note(&format!("error: cannot start {}: {error}", program.display()));
             Ok(CANNOT_START)
@@ -149,7 +149,7 @@ fn on_own_path(program: &OsString, start: &std::path::Path) -> PathBuf {
 }
 
 fn next_step() -> io::Result<u64> {
-    // A worker of release 0.4.0 keeps no count.
+    // A script may have unset it.
     let Some(path) = env::var_os(STEPS_VARIABLE) else { return Ok(std::process::id().into()) };
     let mut steps = File::options().append(true).open(path)?;
     steps.write_all(b".")?;

@@ -6,18 +6,17 @@ use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, Command};
+use std::process::Command;
 
 use nix::sys::signal::Signal::{self, SIGALRM, SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
-use nix::sys::signal::{SigSet, kill};
+use nix::sys::signal::SigSet;
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::{Pid, getpgid, getsid};
+use nix::unistd::getsid;
 use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
-use super::cores::HeldCores;
-use super::dead_mans_switch::DeadMansSwitch;
+use super::reaper::Reaper;
 use super::witness::Witness;
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
@@ -26,10 +25,9 @@ const ENDING: [Signal; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 const PIPE_BYTES_MAX: usize = 1 << 20;
 
 pub struct Step {
-    process: Child,
+    reaper: Reaper,
     signals: SignalFd,
     witness: Witness,
-    switch: DeadMansSwitch,
     relays: Vec<(PipeReader, File)>,
     was_told_to_end: bool,
 }
@@ -50,7 +48,7 @@ impl Step {
         // One pipe keeps their order.
         command.stderr(if are_one { stdout.try_clone()? } else { relayed(stderr)? }).stdout(stdout);
 
-        let (awaited, before) = (SigSet::from_iter(PASSED_ON) | SIGCHLD, SigSet::thread_get_mask()?);
+        let (awaited, before) = (SigSet::from_iter(PASSED_ON), SigSet::thread_get_mask()?);
         awaited.thread_block()?;
         let signals = SignalFd::with_flags(&awaited, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
         #[expect(unsafe_code, reason = "the child must set these for itself")]
@@ -62,36 +60,23 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        let mut switch = DeadMansSwitch::arm(&mut command)?;
-        let process = command.spawn()?;
-        switch.note_started(&process);
-        Ok(Self { process, signals, witness: Witness::start()?, switch, relays, was_told_to_end: false })
+        let (reaper, relays) = Reaper::start(command, relays)?;
+        Ok(Self { reaper, signals, witness: Witness::start()?, relays, was_told_to_end: false })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
-    pub fn finish(mut self, cores: Option<&HeldCores>) -> io::Result<u8> {
+    pub fn finish(mut self) -> io::Result<u8> {
         let mut buffer = vec![0; PIPE_BYTES_MAX];
-        let status = loop {
-            self.pass_on_signals()?;
-            let status = self.process.try_wait()?;
-            self.copy(&mut buffer)?;
-            if let Some(status) = status {
-                break status;
-            }
-            let watched = self.relays.iter().map(|(pipe, _)| pipe.as_fd()).chain([self.signals.as_fd()]);
-            let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
-            retry_on_intr(|| poll(&mut watched, None))?;
-        };
+        self.await_reaper(&mut buffer)?;
+        let status = self.reaper.status();
         // A signal to our group may have ended the step before we read it.
-        self.was_told_to_end |=
-            std::iter::from_fn(|| self.signals.read_signal().ok()?).any(|it| is_ending(it.ssi_signo));
-        if let Some((cores, mark)) = cores.zip(self.switch.mark()).filter(|_| self.was_told_to_end || !status.success())
-        {
-            cores.keep_for(mark)?;
-        }
-        self.switch.disarm();
+        self.pass_on_signals()?;
+        self.reaper.dismiss(self.was_told_to_end || !status.success());
+        self.await_reaper(&mut buffer)?;
+        self.copy(&mut buffer)?;
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
+        self.reaper.wait()?;
         for (pipe, file) in self.relays {
             Command::new("/bin/cat")
                 .env(RELAY_VARIABLE, "1")
@@ -103,16 +88,29 @@ impl Step {
         Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
     }
 
+    /// Copies output and passes on signals, until the reaper has news.
+    fn await_reaper(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        loop {
+            self.pass_on_signals()?;
+            self.copy(buffer)?;
+            let pipes = self.relays.iter().map(|(pipe, _)| pipe.as_fd());
+            let watched = [self.reaper.news(), self.signals.as_fd()].into_iter().chain(pipes);
+            let mut watched = Vec::from_iter(watched.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
+            retry_on_intr(|| poll(&mut watched, None))?;
+            if !watched[0].revents().is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     fn pass_on_signals(&mut self) -> io::Result<()> {
-        let step = Pid::from_raw(self.process.id() as i32);
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
-            self.was_told_to_end |= is_ending(received.ssi_signo);
+            self.was_told_to_end |= ENDING.contains(&signal);
+            let has_reached_group = self.witness.has_had(signal)?;
             // A step may leave our group, as `timeout` does. The worker's supervisor, which leads our session, reaches it anywhere.
-            let is_beside_us =
-                getpgid(Some(step)) == getpgid(None) || received.ssi_pid as i32 == getsid(None)?.as_raw();
-            if signal != SIGCHLD && !(self.witness.has_had(signal)? && is_beside_us) {
-                _ = kill(step, signal);
+            if !(has_reached_group && received.ssi_pid as i32 == getsid(None)?.as_raw()) {
+                self.reaper.pass_on(signal, has_reached_group);
             }
         }
         Ok(())
@@ -134,8 +132,4 @@ impl Step {
         }
         Ok(())
     }
-}
-
-fn is_ending(number: u32) -> bool {
-    ENDING.iter().any(|&signal| signal as u32 == number)
 }

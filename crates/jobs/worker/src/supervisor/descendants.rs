@@ -5,7 +5,7 @@
 //! end, and are killed instead. If one of them could still have written output, the command has failed.
 //!
 //! Orphans become a subreaper's own children, and a child stays listed until it is reaped. So the list of our children
-//! misses nobody, however fast they fork and exit. Supervisors and `pactfs run` both use this.
+//! misses nobody, however fast they fork and exit. Supervisors, `pactfs run` and `srun` all use this.
 
 use std::collections::{HashMap, HashSet};
 use std::os::fd::{AsFd, AsRawFd};
@@ -123,7 +123,7 @@ impl Descendants {
     }
 
     /// As [`try_finish`](Self::try_finish), but it waits for daemons too.
-    pub(crate) fn have_gone(&mut self) -> bool {
+    pub fn have_gone(&mut self) -> bool {
         self.living_children().is_empty()
     }
 
