@@ -23,6 +23,7 @@
 //! | `data` | the read-only folder that shows a job's snapshot |
 //! | `devices` | which of the worker's GPUs, or other counted resources, each task has |
 //! | `work_directory`, with `accounts` and `program` | local folders, and the accounts that keep users apart |
+//! | `shell` | which commands can start without bash |
 //! | `leftovers`, `machine_lock` | removing what an account leaves behind, and running one at a time where processes cannot be hidden |
 //! | `supervisor` | starting a command's processes, limiting them, and making sure that they end |
 //! | `writeback`, `loss_probe` | noticing that a scratch disk has lost a write |
@@ -50,6 +51,7 @@ mod program;
 mod reporting;
 mod restart;
 mod script;
+mod shell;
 mod streams;
 #[expect(unsafe_code, reason = "it acts between fork and exec, and makes raw system calls on processes")]
 mod supervisor;

@@ -40,6 +40,7 @@ use crate::accounts::Tenancy;
 use crate::config::WorkerConfig;
 use crate::loss_probe::LossProbes;
 use crate::program::{self, closed_to_others};
+use crate::shell::Shell;
 use crate::supervisor::launch::{Launch, SCRIPTS_TMP, TaskAccount};
 use crate::supervisor::limits::Limits;
 use crate::supervisor::{cgroup, strays};
@@ -60,6 +61,8 @@ pub(crate) struct WorkDirectory {
     /// The cluster's id.
     pub cluster: String,
     pub bash: PathBuf,
+    /// Unless every command must go through bash.
+    pub shell: Option<Shell>,
     /// The whole program, and not the courier.
     pub pactfs: PathBuf,
     pub environment: Vec<(OsString, OsString)>,
@@ -160,6 +163,7 @@ impl WorkDirectory {
             cluster: config.cluster.clone(),
             opened: fs::File::open(&folder)?,
             probes: LossProbes::default(),
+            shell: Shell::observe(&bash, &environment),
             folder,
             bash,
             pactfs,
@@ -188,6 +192,7 @@ impl WorkDirectory {
         Launch {
             program: self.bash.clone().into(),
             arguments: Vec::new(),
+            shortcut: None,
             is_wrapped: false,
             environment: Vec::new(),
             folder: folder.folder.path.clone().into(),

@@ -28,6 +28,7 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
 use crate::placement::Placement;
+use crate::shell::BASH_FLAGS;
 use crate::streams::grouped::copy_files;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, withhold};
@@ -369,16 +370,15 @@ impl RunningAttempt {
             words.extend(setting.site_for(program).into_iter().flat_map(|site| ["--task-site".into(), site.into()]));
             words.extend(["--mount-at".into(), mount.path.clone().into(), "--".into()]);
         }
-        words.extend([
-            work_directory.bash.clone().into(),
-            "-o".into(),
-            "pipefail".into(),
-            "-c".into(),
-            (&program.command).into(),
-        ]);
+        words.push(work_directory.bash.clone().into());
+        words.extend(BASH_FLAGS.into_iter().chain([program.command.as_str()]).map(OsString::from));
+        // A job's variables might mean something to bash. And a supervisor must not wait for us to serve a program's file.
+        let is_plain = self.job.job.spec.env.is_empty() && setting.data.is_none() && !program.mount;
+        let shell = work_directory.shell.as_ref().filter(|_| is_plain && std::env::var_os("T_NODIRECT").is_none());
         Launch {
             program: words.remove(0),
             arguments: words,
+            shortcut: shell.and_then(|shell| shell.shortcut(&program.command)),
             is_wrapped: program.mount,
             environment,
             shown_at_site: setting

@@ -1,10 +1,11 @@
 //! Starting a command: the message that a worker sends to a supervisor, and the fork, privilege drop and exec that
 //! follow.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::Metadata;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,8 @@ pub(crate) const SCRIPTS_TMP: &str = ".tmp";
 pub(crate) struct Launch {
     pub program: OsString,
     pub arguments: Vec<OsString>,
+    /// It is tried first.
+    pub shortcut: Option<Shortcut>,
     /// Whether `program` is `pactfs run`, which mounts and then starts the task's own command.
     pub is_wrapped: bool,
     pub environment: Vec<(OsString, OsString)>,
@@ -42,6 +45,14 @@ pub(crate) struct Launch {
     pub limits: Limits,
     /// The cgroup below which it gets one of its own.
     pub cgroups: Option<OsString>,
+}
+
+/// What bash would start for a task, if it would do [nothing else](crate::shell).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shortcut {
+    pub words: Vec<String>,
+    /// The variables that bash would set, or remove.
+    pub changes: Vec<(OsString, Option<OsString>)>,
 }
 
 /// Where a batch script starts. Its own process follows these paths, once it has only its account's rights.
@@ -113,8 +124,37 @@ impl Launch {
     }
 
     pub fn spawn(&self, streams: &[OwnedFd; 3], cgroup: Option<&Cgroup>) -> io::Result<Pid> {
-        let mut command = Command::new(&self.program);
+        if let Some(pid) = self.shortcut.as_ref().and_then(|shortcut| self.take_shortcut(shortcut, streams, cgroup)) {
+            return Ok(pid);
+        }
+        let mut command = self.command(&self.program, streams, cgroup)?;
         command.args(&self.arguments);
+        match &self.batch {
+            Some(batch) => batch.clone().spawn(command),
+            None => Ok(Pid::from_child(&command.spawn()?)),
+        }
+    }
+
+    /// Gives nothing if the program has not started. Bash then looks further, runs it as a script, or says what is wrong.
+    fn take_shortcut(&self, shortcut: &Shortcut, streams: &[OwnedFd; 3], cgroup: Option<&Cgroup>) -> Option<Pid> {
+        let (name, arguments) = shortcut.words.split_first()?;
+        let program = if name.contains('/') { name.into() } else { first_on_path(name, self.variable("PATH")?)? };
+        let mut command = self.command(program.as_os_str(), streams, cgroup).ok()?;
+        for (name, value) in &shortcut.changes {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        command.arg0(name).args(arguments).env("_", &program);
+        if self.account.is_some() || cgroup.is_some() {
+            end_with_execve(&mut command, name)?;
+        }
+        command.spawn().ok().map(|child| Pid::from_child(&child))
+    }
+
+    fn command(&self, program: &OsStr, streams: &[OwnedFd; 3], cgroup: Option<&Cgroup>) -> io::Result<Command> {
+        let mut command = Command::new(program);
         let environment = self.environment.iter().map(|(name, value)| (name, value));
         let runs_in = self.batch.as_ref().map_or(&*self.folder, |batch| batch.folder.as_ref());
         command.env_clear().envs(environment).env("PWD", runs_in).current_dir(&self.folder);
@@ -135,11 +175,38 @@ impl Launch {
                 command.pre_exec(move || account.assume());
             }
         }
-        match &self.batch {
-            Some(batch) => batch.clone().spawn(command),
-            None => Ok(Pid::from_child(&command.spawn()?)),
+        Ok(command)
+    }
+}
+
+/// The first file of that name, whether or not it can be run. It gives up at any folder that it cannot be sure of.
+fn first_on_path(name: &str, path: &OsStr) -> Option<PathBuf> {
+    for folder in std::env::split_paths(path) {
+        let file = Some(folder.join(name)).filter(|file| file.is_absolute())?;
+        match rustix::fs::access(&file, rustix::fs::Access::EXISTS) {
+            Err(rustix::io::Errno::NOENT) => {}
+            found => return found.ok().map(|()| file),
         }
     }
+    None
+}
+
+/// A `Command` that has hooks ends with `execvp`, which gives a script that has no `#!` line to `sh`. This makes it fail instead.
+fn end_with_execve(command: &mut Command, name: &str) -> Option<()> {
+    let text = |text: &OsStr| CString::new(text.as_bytes()).ok();
+    let program = text(command.get_program())?;
+    let words = [name.as_ref()].into_iter().chain(command.get_args()).map(text).collect::<Option<Vec<_>>>()?;
+    let entries = command.get_envs().filter_map(|(name, value)| Some([name, value?].join("=".as_ref())));
+    let entries = entries.map(|entry| text(&entry)).collect::<Option<Vec<_>>>()?;
+    // SAFETY: a supervisor has one thread, so the child may allocate. Both lists end with a null, and outlive the call.
+    unsafe {
+        command.pre_exec(move || {
+            let list = |texts: &[CString]| Vec::from_iter(texts.iter().map(|it| it.as_ptr()).chain([std::ptr::null()]));
+            libc::execve(program.as_ptr(), list(&words).as_ptr(), list(&entries).as_ptr());
+            Err(io::Error::last_os_error())
+        });
+    }
+    Some(())
 }
 
 impl BatchStart {
