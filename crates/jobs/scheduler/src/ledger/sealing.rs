@@ -44,8 +44,12 @@ impl Ledger {
                 wins[task.index as usize] = Arc::new(win);
             }
             require_none_missing(missing)?;
+            let may_roll_back = pactfs_net::formats::in_force() < pactfs_types::Format(8);
             let make = move || {
-                let seal = Seal::new(partitioning, &wins);
+                let mut seal = Seal::new(partitioning, &wins);
+                if may_roll_back {
+                    seal.partitions = seal.partitions.iter().map(pactfs_records::Partition::with_short_keys).collect();
+                }
                 (seal.to_record(), seal)
             };
             let ((content, seal), path) = (self.host.blocking(make).await, job.id.seal());

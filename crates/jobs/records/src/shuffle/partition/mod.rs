@@ -19,13 +19,18 @@ pub use sample::KeySample;
 
 /// Reduces together read about one part in this many twice, unless the limits below allow fewer samples.
 const SAMPLES_PER_PARTITION: u64 = 8;
-/// Keeps an encoded index below 220 KiB.
 const SAMPLES_MAX: u64 = 1536;
 /// An index is kept in memory, so a run has no more than a sample for this many bytes, once it has `SAMPLES_FREE`.
 const SAMPLE_GAP_BYTES_MIN: u64 = 2 << 10;
 const SAMPLES_FREE: u64 = 256;
+/// A sample keeps this much of its key, and more only to tell it from its neighbours. Before format 8 it never kept more.
+const SHORT_KEY_BYTES: usize = 128;
 /// Keys that agree on this many bytes go to the same range partition.
-const SAMPLE_BYTES_MAX: usize = 128;
+const SAMPLE_BYTES_MAX: usize = 4 << 10;
+/// What a long sample keeps after it parts from its neighbours, to tell it from the samples of other runs.
+const SAMPLE_MARGIN_BYTES: usize = 16;
+/// A run whose samples are long has fewer. This keeps an encoded index below 220 KiB.
+const ALL_SAMPLES_BYTES_MAX: usize = SAMPLES_MAX as usize * SHORT_KEY_BYTES;
 
 /// What a sample takes in memory beside its key, the allocator's share included.
 const SAMPLE_OVERHEAD_BYTES: usize = size_of::<IndexedKey>() + 16;
@@ -66,7 +71,8 @@ impl Partitioning {
     pub(crate) fn index_bytes_max(self, lines: u64) -> usize {
         let samples = lines.min(self.samples_max()).min(SAMPLES_MAX) as usize;
         lines.min(self.sections() as u64) as usize * size_of::<Section>()
-            + samples * (SAMPLE_OVERHEAD_BYTES + SAMPLE_BYTES_MAX)
+            + samples * SAMPLE_OVERHEAD_BYTES
+            + (samples * SAMPLE_BYTES_MAX).min(ALL_SAMPLES_BYTES_MAX)
     }
 
     pub(crate) fn samples_max(self) -> u64 {
@@ -78,6 +84,15 @@ impl Partitioning {
 }
 
 impl Partition {
+    /// Programs before format 8 would miss lines of a partition whose split points are longer than these.
+    pub fn with_short_keys(&self) -> Self {
+        let short = |key: &Vec<u8>| key[..key.len().min(SHORT_KEY_BYTES)].to_vec();
+        match self {
+            Partition::Range { from, until } => Partition::Range { from: short(from), until: until.as_ref().map(short) },
+            Partition::Hash { .. } => self.clone(),
+        }
+    }
+
     /// Where this partition's lines are within `lines`, which are the bytes that [`RunIndex::locate`] named.
     pub fn trim(&self, lines: &[u8]) -> Range<usize> {
         let Partition::Range { from, until } = self else { return 0..lines.len() };
@@ -165,8 +180,10 @@ impl RunIndex {
             &Partition::Hash { number } => self.start_of(number.into())..self.start_of(u64::from(number) + 1),
             Partition::Range { from, until } if until.as_ref() == Some(from) => 0..0,
             Partition::Range { from, until } => {
-                // Cutting a sample short does not change how it compares with a split point, which is no longer.
-                let start = self.samples[..samples_below(from)].last().map_or(0, |sample| sample.line_offset);
+                // A sample that may have been cut short, and with which `from` begins, may stand for a key that is not below it.
+                let is_surely_below = |key: &[u8]| key.len() < SHORT_KEY_BYTES || !from.starts_with(key);
+                let before = self.samples[..samples_below(from)].iter().rfind(|sample| is_surely_below(&sample.key));
+                let start = before.map_or(0, |sample| sample.line_offset);
                 let after = until.as_ref().and_then(|until| self.samples.get(samples_below(until)));
                 start..after.map_or(self.run_bytes(), |sample| sample.line_offset)
             }
@@ -196,8 +213,31 @@ impl<'a> Indexer<'a> {
     }
 
     pub fn finish(self, section_ends: Vec<u64>) -> RunIndex {
-        RunIndex::new(section_ends.into_iter(), self.samples)
+        RunIndex::new(section_ends.into_iter(), abridge(self.samples))
     }
+}
+
+/// Cuts long keys short where that keeps them distinct, and then drops every other sample until the rest fit.
+fn abridge(mut samples: Vec<IndexedKey>) -> Vec<IndexedKey> {
+    let mut groups = Vec::from_iter(samples.chunk_by_mut(|a, b| a.key == b.key));
+    let shared = Vec::from_iter(groups.windows(2).map(|pair| shared_bytes(&pair[0][0].key, &pair[1][0].key)));
+    for (nth, group) in groups.iter_mut().enumerate() {
+        let with_neighbours = shared[nth.saturating_sub(1)..shared.len().min(nth + 1)].iter().max();
+        let bytes = with_neighbours.map_or(SAMPLE_BYTES_MAX, |bytes| SHORT_KEY_BYTES.max(bytes + SAMPLE_MARGIN_BYTES));
+        for sample in group.iter_mut() {
+            sample.key.truncate(bytes);
+            sample.key.shrink_to_fit();
+        }
+    }
+    while samples.iter().map(|sample| sample.key.len()).sum::<usize>() > ALL_SAMPLES_BYTES_MAX {
+        samples = samples.into_iter().step_by(2).collect();
+    }
+    samples
+}
+
+/// The length of their common prefix.
+fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
 impl Write for Indexer<'_> {

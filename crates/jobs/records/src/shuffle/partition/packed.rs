@@ -7,7 +7,7 @@ use std::mem::replace;
 
 use serde::{Deserialize, Serialize};
 
-use super::{IndexedKey, RunIndex, SAMPLE_BYTES_MAX, SAMPLES_MAX};
+use super::{IndexedKey, RunIndex, SAMPLE_BYTES_MAX, SAMPLES_MAX, shared_bytes};
 use crate::shuffle::partition::Section;
 
 #[derive(Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl From<RunIndex> for PackedIndex {
             section_bytes[number as usize] = end.wrapping_sub(replace(&mut last_end, end));
         }
         let samples = index.samples.into_iter().map(|sample| {
-            let shared = sample.key.iter().zip(&last.key).take_while(|(ours, theirs)| ours == theirs).count();
+            let shared = shared_bytes(&sample.key, &last.key).min(u8::MAX.into());
             let step = SampleDelta {
                 shared_key_bytes: shared as u8,
                 rest_of_key: sample.key[shared..].to_vec(),
@@ -57,6 +57,11 @@ impl From<PackedIndex> for RunIndex {
             last.key.extend(step.rest_of_key.iter().take(SAMPLE_BYTES_MAX - last.key.len()));
             last.line_offset = last.line_offset.wrapping_add(step.gap_bytes);
             last.clone()
+        });
+        let mut key_bytes = 0;
+        let samples = samples.take_while(|sample| {
+            key_bytes += sample.key.len();
+            key_bytes <= super::ALL_SAMPLES_BYTES_MAX
         });
         Self::new(section_ends, samples.collect())
     }

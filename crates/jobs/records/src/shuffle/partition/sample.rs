@@ -4,12 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Partition, Partitioning, RunIndex};
+use super::{Partition, Partitioning, RunIndex, SAMPLE_BYTES_MAX, SHORT_KEY_BYTES, shared_bytes};
 use crate::shuffle::key::Digit;
 
 /// How many keys all maps together sample for each part. Even a random sample would make the parts even within about 6%.
 const KEYS_PER_PART: usize = 256;
 const ALL_SAMPLES_BYTES_MAX: usize = 64 << 20;
+/// Every worker of a job is sent all of its split points, so a job with many reduces has shorter ones.
+const ALL_SPLIT_POINTS_BYTES_MAX: usize = 2 << 20;
 const ALL_KEYS_MAX: usize = 4 << 20;
 const ONE_SAMPLE_BYTES_MAX: usize = 96 << 10;
 
@@ -80,7 +82,8 @@ impl Partitioning {
 fn split_points<'a>(samples: impl IntoIterator<Item = &'a KeySample>, parts: u32) -> Vec<Vec<u8>> {
     // A submitter can forge a sample, so nothing is assumed of how many keys there are, or how long.
     let keys = samples.into_iter().flat_map(KeySample::weighted_keys).take(ALL_KEYS_MAX);
-    let keys = keys.map(|(key, bytes)| (&key[..key.len().min(super::SAMPLE_BYTES_MAX)], bytes));
+    let key_bytes_max = (ALL_SPLIT_POINTS_BYTES_MAX / parts.max(1) as usize).clamp(SHORT_KEY_BYTES, SAMPLE_BYTES_MAX);
+    let keys = keys.map(|(key, bytes)| (&key[..key.len().min(key_bytes_max)], bytes));
     // The keys lie all over the heap, and their digits spare most comparisons a visit.
     let mut weighted = Vec::from_iter(keys.map(|(key, bytes)| (Digit::new(key, key.len()), key, bytes)));
     weighted.sort_unstable();
@@ -91,7 +94,11 @@ fn split_points<'a>(samples: impl IntoIterator<Item = &'a KeySample>, parts: u32
             passed += u128::from(weighted[next].2);
             next += 1;
         }
-        weighted.get(next).map_or_else(Vec::new, |(_, key, _)| key.to_vec())
+        let Some(&(_, key, _)) = weighted.get(next) else { return Vec::new() };
+        // A long one is cut where it has passed the next lower key, so the points still ascend.
+        let lower = weighted[..weighted.partition_point(|&(_, other, _)| other < key)].last();
+        let needed = lower.map_or(0, |&(_, lower, _)| shared_bytes(lower, key) + 1);
+        key[..key.len().min(needed.max(SHORT_KEY_BYTES))].to_vec()
     };
     (1..parts).map(quantile).collect()
 }
