@@ -57,6 +57,7 @@ impl ScratchDisk {
     }
 
     fn flush(&self) -> io::Result<()> {
+        tracing::debug!("flushing a scratch disk");
         let mut flushed = self.flushed.lock();
         *flushed = flushed.and_then(|()| rustix::fs::syncfs(&self.folder));
         Ok((*flushed)?)

@@ -374,7 +374,7 @@ impl RunningAttempt {
         words.extend(BASH_FLAGS.into_iter().chain([program.command.as_str()]).map(OsString::from));
         // A job's variables might mean something to bash. And a supervisor must not wait for us to serve a program's file.
         let is_plain = self.job.job.spec.env.is_empty() && setting.data.is_none() && !program.mount;
-        let shell = work_directory.shell.as_ref().filter(|_| is_plain && std::env::var_os("T_NODIRECT").is_none());
+        let shell = work_directory.shell.as_ref().filter(|_| is_plain);
         Launch {
             program: words.remove(0),
             arguments: words,

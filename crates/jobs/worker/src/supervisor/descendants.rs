@@ -80,7 +80,9 @@ impl Descendants {
 
     /// Reaps those that have exited, and gives the status of `command` if it is among them.
     pub fn reap(&self, command: Pid) -> Option<ExitStatus> {
-        let exits: Vec<_> = self.children().into_iter().filter_map(reap).collect();
+        // Mostly it is the only child, and `/proc` is then not needed.
+        let mut exits = Vec::from_iter(reap(command));
+        exits.extend(self.children().into_iter().filter_map(reap));
         exits.into_iter().find(|(pid, _)| *pid == command).map(|(_, status)| status)
     }
 

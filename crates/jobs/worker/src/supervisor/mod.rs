@@ -101,12 +101,14 @@ struct Supervision {
     namespace: Option<Namespace>,
     account_files: Option<AccountFiles>,
     probes: LossProbes,
+    /// What its earlier commands have read and written.
+    reaped_moved_bytes: u64,
 }
 
 fn serve() -> io::Result<()> {
     shed_inheritance()?;
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None, probes: LossProbes::default() };
+    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None, probes: LossProbes::default(), reaped_moved_bytes: 0 };
     loop {
         match receive(&mut supervision.worker)? {
             (SupervisorOrder::Isolate(plan), _) => supervision.isolate(plan)?,
@@ -180,19 +182,20 @@ impl Supervision {
                     started,
                     cpu_before: reaped_cpu(),
                     dirtied_before: reaped_usage().ru_oublock,
-                    moved_before: reaped_moved_bytes(),
+                    moved_before: self.reaped_moved_bytes,
                     last_report: (started, Duration::ZERO),
                     kill_at: None,
                 }
-                .run()?
+                .run()
+                .inspect(|end| self.reaped_moved_bytes += end.usage.moved_bytes)?
             }
-            Err(error) => SupervisorMessage::Ended(CommandEnd {
+            Err(error) => CommandEnd {
                 exit: Exit::NotStarted(error.to_string()),
                 usage: CommandUsage::default(),
                 has_dirtied_pages: false,
-            }),
+            },
         };
-        self.worker.write_all(&frame(&ended))?;
+        self.worker.write_all(&frame(&SupervisorMessage::Ended(ended)))?;
         self.namespace.as_mut().map_or(Ok(()), Namespace::uncover)
     }
 
@@ -272,7 +275,7 @@ struct WatchedCommand<'a> {
 }
 
 impl WatchedCommand<'_> {
-    fn run(mut self) -> io::Result<SupervisorMessage> {
+    fn run(mut self) -> io::Result<CommandEnd> {
         let exit = self.await_end();
         self.descendants.kill_all();
         let exit = match exit? {
@@ -283,7 +286,7 @@ impl WatchedCommand<'_> {
         };
         (self.meter.cpu, self.meter.moved_bytes) = (Duration::ZERO, 0);
         let has_dirtied_pages = reaped_usage().ru_oublock != self.dirtied_before;
-        Ok(SupervisorMessage::Ended(CommandEnd { exit, usage: self.usage(), has_dirtied_pages }))
+        Ok(CommandEnd { exit, usage: self.usage(), has_dirtied_pages })
     }
 
     fn await_end(&mut self) -> io::Result<Exit> {

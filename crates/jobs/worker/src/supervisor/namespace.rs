@@ -141,7 +141,8 @@ fn release_login_mounts(data: &Path) -> io::Result<()> {
 }
 
 pub(crate) fn is_in_pactfs_mount(path: &Path) -> io::Result<bool> {
-    let Some(device) = device_of(path) else { return Ok(false) };
+    // A FUSE filesystem has no block device, and so the major number 0.
+    let Some(device) = device_of(path).filter(|device| device.starts_with("0:")) else { return Ok(false) };
     Ok(pactfs_mounts()?.iter().any(|mount| mount.device == device))
 }
 

@@ -90,12 +90,15 @@ fn no_attempt_gets_a_shipped_file_that_the_disk_has_damaged() {
 const LOSING_A_WRITE: &str = "head -c 32M /dev/urandom > $TMPDIR/step; sync $TMPDIR/step; rm $TMPDIR/step";
 
 /// The disk has less room than it claims, so its writes fail only when the kernel writes them back.
-fn worker_with_thin_disk(rig: &Rig, folder: &str) -> Option<Killed> {
-    let mounting = format!(
+fn thin_disk(folder: &str) -> String {
+    format!(
         "mkdir -p thin {folder}; mount -t tmpfs -o size=16m thin thin; truncate -s 1g thin/image
         mkfs.ext4 -q -O ^has_journal -N 4096 thin/image; mount -o loop thin/image {folder}"
-    );
-    worker_on(rig, &mounting)
+    )
+}
+
+fn worker_with_thin_disk(rig: &Rig, folder: &str) -> Option<Killed> {
+    worker_on(rig, &thin_disk(folder))
 }
 
 fn check_lost_write_is_noticed(thin_folder: &str, command: &str) {
@@ -147,9 +150,53 @@ fn check_script_that_loses_a_write(thin_folder: &str, flags: &str, last_command:
     let Some(_worker) = worker_with_thin_disk(&rig, thin_folder) else { return };
     // A script has a `TMPDIR` in its home unless the one that it is given exists.
     let flags = format!("{flags} --export=ALL,TMPDIR={}/temporary", rig.scratch().display());
-    let id = submit(&rig, &flags, &format!("{LOSING_A_WRITE}; echo made > result; {last_command}"));
+    let id = submit(&rig, &flags, &format!("echo made > result; ({LOSING_A_WRITE}) 2> /dev/null; {last_command}"));
     check_ends(&rig, &id, &[state, "has lost a write"]);
     assert_eq!(rig.exists("/ada/result"), !flags.contains("--atomic"));
+    assert!(!rig.exists("/ada/checkpoint"));
+}
+
+/// Its worker may die before the script ends, and the next run would take the checkpoint for finished work.
+#[test]
+fn a_script_commits_nothing_after_its_disk_has_lost_a_write() {
+    for (disk, saving) in [("disk", "echo zeros > checkpoint"), ("temporary", "echo zeros | pactfs put - /ada/checkpoint")] {
+        check_script_that_loses_a_write(disk, "--requeue", &format!("{saving}; sleep 1000"), "JobState=FAILED");
+    }
+}
+
+#[test]
+fn work_does_not_fail_for_a_write_that_was_lost_before_it_began() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let rig = with_ada(Rig::without_accounts(1, 1));
+    let losing = "head -c 32M /dev/urandom > disk/other; sync disk/other 2> /dev/null || :; rm disk/other";
+    let mounting = format!("{}; {losing}; mount -o remount,size=2g thin", thin_disk("disk"));
+    let Some(_worker) = worker_on(&rig, &mounting) else { return };
+    check_ends(&rig, &submit(&rig, "", "echo made > $TMPDIR/step; cp $TMPDIR/step result"), &["JobState=COMPLETED"]);
+}
+
+/// A flush writes the temporary files of every task on the machine, most of which would have been removed unwritten.
+#[test]
+fn no_disk_is_flushed_to_look_for_lost_writes() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let rig = with_ada(Rig::without_accounts(1, 1));
+    let mounting = "mkdir -p temporary; mount -t tmpfs own disk; mount -t tmpfs temporary temporary";
+    let wrapper = format!(r#"unshare --mount sh -ec 'mkdir -p disk; {mounting}; exec "$@"' sh"#);
+    let _worker = rig.replace_worker(&wrapper, "--data disk/worker --log pactfs_worker::writeback=debug --restart-grace 1s");
+    let temporary = format!("{}/temporary", rig.scratch().display());
+    rig.put("/in", "x\n");
+    let command = "cat > step; cp step $TMPDIR; ls -A $TMPDIR";
+    assert_eq!(rig.run("job", "/in", &format!("env.TMPDIR = '{temporary}'\nmap.command = '{command}'")), "step\n");
+    let id = submit(&rig, &format!("--export=ALL,TMPDIR={temporary}"), "echo made > $TMPDIR/step; cp $TMPDIR/step result");
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    let flushes = || rig.sh("cat log").matches("flushing a scratch disk").count();
+    assert_eq!(flushes(), 0);
+    // This filesystem can hold no probe.
+    rig.run("other", "/in", "env.TMPDIR = '/proc'\nmap.command = 'cat > step'");
+    assert!(flushes() > 0);
 }
 
 #[test]

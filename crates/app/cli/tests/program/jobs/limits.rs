@@ -41,7 +41,8 @@ fn pages_that_forked_processes_share_and_cached_files_are_not_counted_again() {
 
 #[test]
 fn processes_and_scratch_space_are_bounded() {
-    let rig = Rig::new(1, 1);
+    // Such a worker sorts 64 MiB in memory.
+    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(512 << 20), ..Rig::with_accounts(1, 1) });
     rig.put("/in", "x\n");
     let node = rig.node(&rig.nodes(Role::Worker)[0]).unwrap();
     let usual = std::fs::read_to_string(format!("/proc/{}/cmdline", node.pid.unwrap())).unwrap();

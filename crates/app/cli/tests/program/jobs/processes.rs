@@ -34,6 +34,46 @@ fn a_task_ends_when_all_its_descendants_have() {
     check_fails(&rig, &format!("timeout = '500ms'\n{}", once("sleep 1000 &")), "timed out");
 }
 
+/// A leading tab means nothing to bash, but keeps a command from starting without it.
+#[test]
+fn a_program_that_starts_without_bash_cannot_tell() {
+    let looking = r#"#!/bin/sh
+        tr '\0' '\n' < /proc/$$/environ | grep -v "^PACTFS_\|=$PWD$" | sort; tr '\0' '|' < /proc/$$/cmdline; id -u; umask
+        grep '^Sig[BI]' /proc/$$/status; cat /proc/$$/limits; test "$PWD" = "$(pwd -P)" && test -n "$PACTFS_TXN" && cat"#;
+    let files = [("look", looking), ("bare", "echo ${BASH_VERSION:+bash}"), ("orphan", "#!/nowhere")];
+    for rig in [Rig::new(1, 1), Rig::without_accounts(1, 1)].map(rig_with_input) {
+        files.iter().for_each(|(name, content)| fs::write(rig.local.join(name), content).unwrap());
+        rig.sh("cd $LOCAL; chmod +x look bare orphan; touch plain");
+        let shipped = "files = ['$LOCAL/look', '$LOCAL/bare', '$LOCAL/orphan', '$LOCAL/plain']";
+        let commands = ["./look a 'b  c' ''", "printenv _", "cat /proc/self/cmdline", "./bare", "./orphan", "./plain"];
+        for (number, command) in commands.into_iter().chain(["missing", "ls /nowhere", "/usr"]).enumerate() {
+            let [direct, by_bash] = ["", "\t"].map(|tab| {
+                let name = format!("job-{number}-{}", tab.len());
+                let spec = rig.spec(&name, "/in", &format!("{}\n{shipped}", once(&format!("{tab}{command} "))));
+                let output = rig.try_sh(&format!("pactfs job run {spec} && pactfs cat /out/{name}/part-00000 > got"));
+                let attempt = rig.attempts(&name).remove(0);
+                let got = (output.code == Some(0)).then(|| rig.sh("cat got"));
+                assert_eq!(got.is_some(), number < 4, "{command}: {}", output.stderr);
+                (got, attempt.reason, attempt.stderr)
+            });
+            assert_eq!(direct, by_bash, "{command}");
+        }
+    }
+}
+
+#[test]
+fn only_commands_that_need_bash_start_it() {
+    let rig = rig_with_input(Rig::without_accounts(1, 1));
+    rig.sh(r#"mkdir counting; printf '#!/bin/bash\necho "$4" >> %s\nexec /bin/bash "$@"' $PWD/started > counting/bash
+        chmod +x counting/bash"#);
+    let wrapper = format!("env -i PATH={}/counting:$PATH", rig.scratch().display());
+    let _worker = rig.replace_worker(&wrapper, "--data counted --restart-grace 1s");
+    for (name, command) in [("plain", "sort -r"), ("piped", "sort -r | cat")] {
+        assert_eq!(rig.run(name, "/in", &once(command)), "b\na\n");
+    }
+    assert_eq!(rig.sh("grep sort started"), "sort -r | cat\n");
+}
+
 #[test]
 fn status_names_what_a_task_waits_for() {
     let rig = rig_with_input(Rig::without_accounts(1, 1));

@@ -33,10 +33,14 @@ impl Drop for Killed {
 impl Rig {
     /// If the tests run as root, tasks run under accounts of their own, as they do on a deployed cluster.
     pub fn new(workers: u32, slots: u32) -> Self {
+        Self::with(Self::with_accounts(workers, slots))
+    }
+
+    pub fn with_accounts(workers: u32, slots: u32) -> ClusterShape {
         // Tests that run side by side then hardly ever share an account.
         let first = 1_000_000 + 100 * rand::random_range(0..1_000_000);
         let task_accounts = rustix::process::geteuid().is_root().then_some(first..first + 100);
-        Self::with(ClusterShape { task_accounts, ..Self::settings(workers, slots) })
+        ClusterShape { task_accounts, ..Self::settings(workers, slots) }
     }
 
     /// For tasks that must reach their worker's processes or files.

@@ -171,15 +171,40 @@ fn a_killed_srun_takes_along_a_process_with_no_environment_or_group_of_its_own()
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
 
+/// So none can write over the result of a retry. Python's tools have none of the step's descriptors.
 #[test]
-fn an_exclusive_step_that_exits_0_at_a_signal_keeps_its_cores_while_its_program_runs_on() {
+fn no_process_of_a_step_that_failed_or_was_told_to_end_outlives_srun() {
     let Some(rig) = rig(1) else { return };
-    let commands = r#"set -e; program='echo > begun; until test -e go; do sleep 0.1; done; echo first > result'
-        srun --exclusive bash -c "trap 'exit 0' TERM; timeout 1000 sh -c '$program' & echo > trapped; wait" &
-        until test -s begun -a -s trapped; do sleep 0.1; done; kill -TERM $!; wait $!
-        timeout 2 srun --exclusive touch overlapped || true
-        touch go; srun --exclusive test -s result -a ! -e overlapped"#;
-    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
+    let python = r#"import os, signal, subprocess, sys
+signal.signal(signal.SIGHUP, lambda *_: os._exit(0)); signal.signal(signal.SIGUSR1, lambda *_: os._exit(1))
+subprocess.run("../tool", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=len(sys.argv) > 1)"#;
+    let commands = format!(
+        r#"set -e; python='{python}'; printf '#!/bin/sh\necho $$ > pid; exec sleep 1000' > tool; chmod +x tool
+        check() {{
+            mkdir $((++case)); cd $case; srun "${{@:2}}" &
+            until test -s pid; do sleep 0.1; done; kill -$1 $!; wait $! || true
+            if kill -0 $(< pid); then echo "$case runs on" >> ../failed; kill $(< pid); fi
+            srun --exclusive true; cd ..
+        }}
+        check TERM bash -c 'timeout 1000 ../tool; :'
+        check TERM --exclusive bash -c 'trap "exit 0" TERM; timeout 1000 ../tool & wait'
+        for signal in TERM HUP USR1; do check $signal --exclusive python3 -c "$python"; done
+        check TERM --exclusive python3 -c "$python" in-its-own-session
+        check TERM --exclusive srun python3 -c "$python""#
+    );
+    check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
+    assert_eq!(read(&rig, "failed"), "");
+}
+
+#[test]
+fn the_traps_of_a_steps_children_get_their_time_when_the_script_is_cancelled() {
+    let Some(rig) = rig(1) else { return };
+    let child = r#"trap \"sleep 3; echo > saved; exit\" TERM; touch ready; while :; do sleep 0.1; done"#;
+    let id = submit(&rig, "", &format!(r#"srun sh -c 'bash -c "{child}"; :'"#));
+    eventually("the step was ready", || rig.exists("/ada/ready"));
+    rig.sh(&format!("{AS_ADA}; scancel {id}"));
+    check_ends(&rig, &id, &["JobState=CANCELLED"]);
+    assert!(rig.exists("/ada/saved"));
 }
 
 #[test]
@@ -193,13 +218,12 @@ fn a_failed_exclusive_step_that_leaves_a_daemon_does_not_keep_the_scripts_lock()
 #[test]
 fn a_killed_exclusive_step_keeps_its_cores_until_all_of_its_processes_are_gone() {
     let Some(rig) = rig(1) else { return };
-    // The switch is the child of srun's that is `sh`. While its stdin is kept open, the step's child lives on.
-    let commands = r#"set -e; srun --exclusive bash -c 'sleep 1000 & echo > begun; wait' &
-        until test -s begun; do sleep 0.1; done
-        for child in $(cat /proc/$!/task/*/children); do test $(< /proc/$child/comm) != sh || switch=$child; done
-        exec 3> /proc/$switch/fd/0; kill -KILL $!; wait $! || true
+    // While the step's reaper is stopped, its child lives on.
+    let commands = r#"set -e; srun --exclusive bash -c 'sleep 1000 & echo $PPID $! > begun; wait' &
+        until test -s begun; do sleep 0.1; done; read reaper child < begun
+        kill -STOP $reaper; kill -KILL $!; wait $! || true
         timeout 2 srun --exclusive touch overlapped || true
-        exec 3>&-; srun --exclusive test ! -e overlapped"#;
+        kill -CONT $reaper; srun --exclusive test ! -e overlapped -a ! -e /proc/$child"#;
     check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
 }
 
@@ -212,43 +236,15 @@ fn a_step_gets_no_value_from_the_export_of_an_outer_job_of_an_earlier_release() 
 }
 
 #[test]
-fn an_exclusive_step_that_a_signal_has_ended_keeps_its_cores_while_its_program_runs_on() {
-    let Some(rig) = rig(1) else { return };
-    let commands = r#"set -e; program='echo > begun; until test -e go; do sleep 0.1; done; echo first > result'
-        srun --exclusive bash -c "timeout 1000 sh -c '$program'; :" &
-        until test -s begun; do sleep 0.1; done; kill -TERM $!; wait $! || true
-        timeout 2 srun --exclusive touch overlapped || true
-        touch go; srun --exclusive test -s result -a ! -e overlapped"#;
-    check_ends(&rig, &submit(&rig, "", commands), &["JobState=COMPLETED"]);
-}
-
-#[test]
-fn an_exclusive_step_that_was_cut_short_keeps_its_cores_for_a_tool_without_its_descriptors() {
-    let Some(rig) = rig(1) else { return };
-    let step = r#"import os, signal, subprocess, sys
-signal.signal(signal.SIGHUP, lambda *_: os._exit(0)); signal.signal(signal.SIGUSR1, lambda *_: os._exit(1))
-tool = "echo > begun; until test -e go; do sleep 0.1; done; echo first > result"
-subprocess.run(tool, shell=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)"#;
-    let commands = format!(
-        "set -e; for signal in TERM HUP USR1; do mkdir $signal; cd $signal
-            srun --exclusive python3 -c '{step}' &
-            until test -s begun; do sleep 0.1; done; kill -$signal $!; wait $! || true
-            timeout 2 srun --exclusive touch overlapped || true
-            touch go; srun --exclusive test -s result -a ! -e overlapped; cd ..
-        done"
-    );
-    check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
-}
-
-#[test]
-fn no_exclusive_step_waits_for_a_failed_steps_daemon_or_a_sound_steps_helper_without_descriptors() {
+fn no_exclusive_step_waits_for_what_an_ended_one_has_left() {
     let Some(rig) = rig(1) else { return };
     let step = r#"import subprocess, sys
-fails = sys.argv[1] == "fails"
-subprocess.Popen(["sleep", "1000"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=fails)
-sys.exit(fails)"#;
-    let commands =
-        format!("for how in fails succeeds; do srun --exclusive python3 -c '{step}' $how; done; srun --exclusive true");
+status, is_daemon, keeps_descriptors = map(int, sys.argv[1])
+subprocess.Popen(["sleep", "1000"], start_new_session=is_daemon, close_fds=not keeps_descriptors)
+sys.exit(status)"#;
+    let commands = format!(
+        "for how in {{0,1}}{{0,1}}{{0,1}}; do srun --exclusive python3 -c '{step}' $how; done; srun --exclusive true"
+    );
     check_ends(&rig, &submit(&rig, "", &commands), &["JobState=COMPLETED"]);
 }
 
