@@ -243,13 +243,13 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [estale-for-a-path-that-always-exists](estale-for-a-path-that-always-exists.md) | A path that exists in every commit can give `ESTALE` (open) |
 | [example-sum-rounds-large-counts](example-sum-rounds-large-counts.md) | The k-mer example rounded counts of 2^31 and more |
 | [exclusive-create-refuses-own-file](exclusive-create-refuses-own-file.md) | `O_EXCL` made a file and then said that it existed |
-| [exclusive-retry-overlaps-a-nested-steps-tool](exclusive-retry-overlaps-a-nested-steps-tool.md) | An exclusive step's retry overlaps a tool of a step within it (open) |
+| [exclusive-retry-overlaps-a-nested-steps-tool](exclusive-retry-overlaps-a-nested-steps-tool.md) | An exclusive step's retry overlaps a tool of a step within it |
 | [exclusive-retry-overlaps-a-pythons-subprocess](exclusive-retry-overlaps-a-pythons-subprocess.md) | A killed exclusive step's tool wrote over its retry's result |
-| [exclusive-retry-overlaps-a-tool-in-its-own-session](exclusive-retry-overlaps-a-tool-in-its-own-session.md) | A killed exclusive step's tool in its own session writes over its retry's result (open) |
+| [exclusive-retry-overlaps-a-tool-in-its-own-session](exclusive-retry-overlaps-a-tool-in-its-own-session.md) | A killed exclusive step's tool in its own session writes over its retry's result |
 | [exclusive-retry-overlaps-its-killed-step](exclusive-retry-overlaps-its-killed-step.md) | An exclusive step began while a killed one still wrote |
-| [exclusive-retry-waits-for-a-failed-pythons-helper](exclusive-retry-waits-for-a-failed-pythons-helper.md) | An exclusive step waits for good for a failed Python step's helper (open) |
+| [exclusive-retry-waits-for-a-failed-pythons-helper](exclusive-retry-waits-for-a-failed-pythons-helper.md) | An exclusive step waits for good for a failed Python step's helper |
 | [exclusive-script-waits-for-a-dead-worker](exclusive-script-waits-for-a-dead-worker.md) | An exclusive script waited for a dead worker beside an idle one |
-| [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon (open) |
+| [exclusive-step-waits-for-an-ended-steps-helper](exclusive-step-waits-for-an-ended-steps-helper.md) | An exclusive step waits for an ended step's daemon |
 | [exclusive-steps-of-two-clusters-share-cores](exclusive-steps-of-two-clusters-share-cores.md) | Exclusive steps of two clusters on one machine waited for each other |
 | [exec-srun-drops-the-batch-signal](exec-srun-drops-the-batch-signal.md) | `exec srun` dropped the script's signal |
 | [expired-tickets-starve-retries](expired-tickets-starve-retries.md) | Uploads whose tickets had expired together gave up on healthy datanodes |
@@ -510,7 +510,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lost-name-slows-growth](lost-name-slows-growth.md) | An open file whose name another mount had removed was followed only once a second |
 | [lost-or-crowded-lease-stops-jobs-for-good](lost-or-crowded-lease-stops-jobs-for-good.md) | An administrator's slip could stop all jobs for good |
 | [lost-page-write-reads-as-zeros](lost-page-write-reads-as-zeros.md) | A page whose write the disk had lost passed its checksum, and files read as zeros |
-| [lost-workers-script-keeps-zeros](lost-workers-script-keeps-zeros.md) | A lost worker's script keeps the zeros of a lost write (open) |
+| [lost-workers-script-keeps-zeros](lost-workers-script-keeps-zeros.md) | A lost worker's script keeps the zeros of a lost write |
 | [lost-write-to-a-nameless-file-is-missed](lost-write-to-a-nameless-file-is-missed.md) | An attempt committed though its disk had lost a write to a file with no name |
 | [lost-writes-fail-readers](lost-writes-fail-readers.md) | After an outage had cost a writer its writes, the file's readers on that mount failed at once |
 | [ls-denies-dangling-link](ls-denies-dangling-link.md) | `ls` said that a link which leads nowhere does not exist |
@@ -859,7 +859,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
 | [script-completes-with-cut-output-on-full-scratch](script-completes-with-cut-output-on-full-scratch.md) | A script completed with cut output on a full scratch disk |
 | [script-completes-with-hole-after-full-disks](script-completes-with-hole-after-full-disks.md) | A script completed with a hole in its output |
-| [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began (open) |
+| [script-fails-for-a-write-lost-before-it-began](script-fails-for-a-write-lost-before-it-began.md) | A script fails for a write that its disk had lost before it began |
 | [script-ignores-a-cluster-flag-that-is-no-client-file](script-ignores-a-cluster-flag-that-is-no-client-file.md) | In a script, a `--cluster` that is a pipe, a folder or an empty file can be ignored |
 | [script-ignores-an-unreadable-cluster-flag](script-ignores-an-unreadable-cluster-flag.md) | In a script, a `--cluster` that cannot be read can be ignored |
 | [script-ignores-cluster-flag](script-ignores-cluster-flag.md) | In a batch script, `--cluster` can be ignored, and the command acts on the wrong cluster |

@@ -4,20 +4,19 @@
 
 **Cause.** `KILL` cannot be passed on. It reached the group of `srun` and the step's first process, and the inner `timeout` had made a group of its own.
 
-**Fix.** Whenever `srun` dies before its step has ended, a shell outside its group kills every process that has that step's environment, and every group that one of them leads.
-At first it went by the environment alone, which a program overwrites when it sets its title.
+**Fix.** Whenever `srun` dies before its step has ended, [the step's subreaper](../step-reapers.md) kills all of its processes. At first a shell looked for them in `/proc`.
 
-**Left.** That shell acts only once `srun` is dead, and the script does not wait for it. So the step can still write for some milliseconds.
+**Left.** The reaper acts only once `srun` is dead, and the script does not wait for it. So the step can still write for some milliseconds.
 No process can delay its own `KILL`, and the script waits for `timeout`, which dies in the same call. So whatever acts on the death of `srun` races with the script's next line.
 
-`TERM` is no way round: it does not reach a program under a `timeout` of its own, which then runs on beside a retry that is not exclusive.
+`TERM` is safe: `srun` then returns only when no process of the step is left.
 
 Slurm 22.05.8 does not stop it sooner. Under `verify/batch-scripts/peer.py`, which uses no cgroups, the same script's step wrote from 113,000 to 722,000 lines after its retry, in each of 12 tries.
 
 **Cost.** One more idle process for each step.
 
 **A fix may be possible.** An independent test found that `srun`'s pending `KILL` shows in `/proc` by the script's next line, whose `open` goes to the worker's own mount, which could hold it.
-With a stand-in for that barrier 0 of 12 results were overwritten, and without it 12 of 12. That has not been built. An exclusive step [does wait](exclusive-retry-overlaps-its-killed-step.md).
+With a stand-in for that barrier 0 of 12 results were overwritten, and without it 12 of 12. That has not been built, since [it can deadlock](../step-reapers.md#what-is-left). An exclusive step [does wait](exclusive-retry-overlaps-its-killed-step.md).
 
 **Test.** `a_killed_srun_takes_all_of_its_step_along_and_no_other`, and [a script](../../bugs/open/killed-step-under-timeout-writes-on) for what is left.
 

@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag, fsconfig_set_string};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag, fsconfig_set_string,
+};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 const LAYERS: [&str; 3] = ["lowerdir", "upperdir", "workdir"];
@@ -47,7 +49,8 @@ impl LossProbes {
             }
             _ => Err(error),
         });
-        let made = made.inspect_err(|error| tracing::debug!(%error, "a scratch disk will be flushed to find lost writes"));
+        let made =
+            made.inspect_err(|error| tracing::debug!(%error, "a scratch disk will be flushed to find lost writes"));
         probes.entry(device).insert_entry(made.map(Arc::new).map_err(|_| Instant::now())).get().clone().ok()
     }
 }
@@ -72,7 +75,10 @@ impl LossProbe {
             // The overlay goes on working without them.
             _ = rustix::fs::unlinkat(&top, "workdir/work/incompat/volatile/dirty", AtFlags::empty());
             let kernels_own = ["workdir/work/incompat/volatile", "workdir/work/incompat", "workdir/work"];
-            kernels_own.iter().chain(&LAYERS).for_each(|name| _ = rustix::fs::unlinkat(&top, *name, AtFlags::REMOVEDIR));
+            kernels_own
+                .iter()
+                .chain(&LAYERS)
+                .for_each(|name| _ = rustix::fs::unlinkat(&top, *name, AtFlags::REMOVEDIR));
             made
         });
         _ = rustix::fs::unlinkat(parent, &name, AtFlags::REMOVEDIR);

@@ -14,7 +14,8 @@ use crate::supervisor::launch::Shortcut;
 
 pub(crate) const BASH_FLAGS: [&str; 3] = ["-o", "pipefail", "-c"];
 /// A variable whose name starts with one of these makes bash read a file, define a function, or look for programs differently.
-const STEERING_VARIABLES: [&str; 7] = ["BASH", "SHELLOPTS", "POSIX", "EXECIGNORE", "GLOBIGNORE", "SSH_CLIENT", "SSH2_CLIENT"];
+const STEERING_VARIABLES: [&str; 7] =
+    ["BASH", "SHELLOPTS", "POSIX", "EXECIGNORE", "GLOBIGNORE", "SSH_CLIENT", "SSH2_CLIENT"];
 /// Outside quotes, bash gives no meaning to these, nor to letters and digits.
 const PLAIN_PUNCTUATION: &str = "_-./:,+=@%";
 
@@ -30,12 +31,14 @@ impl Shell {
     /// Gives nothing if bash does more than that in this `environment`, as when it warns of a missing locale. It blocks.
     pub fn observe(bash: &Path, environment: &[(OsString, OsString)]) -> Option<Self> {
         let given = BTreeMap::from_iter(environment.iter().map(|(name, value)| (&**name, &**value)));
-        if given.keys().any(|name| STEERING_VARIABLES.iter().any(|start| name.as_bytes().starts_with(start.as_bytes()))) {
+        if given.keys().any(|name| STEERING_VARIABLES.iter().any(|start| name.as_bytes().starts_with(start.as_bytes())))
+        {
             return None;
         }
         let run = |command| {
             let mut bash = Command::new(bash);
-            let output = bash.args(BASH_FLAGS).arg(command).env_clear().envs(&given).stdin(Stdio::null()).output().ok()?;
+            let output =
+                bash.args(BASH_FLAGS).arg(command).env_clear().envs(&given).stdin(Stdio::null()).output().ok()?;
             (output.status.success() && output.stderr.is_empty()).then_some(output.stdout)
         };
         let own_words = String::from_utf8(run("compgen -bk")?).ok()?.lines().map(str::to_owned).collect();
@@ -82,17 +85,24 @@ mod tests {
 
     fn shell(variable: Option<(&str, &str)>) -> Option<Shell> {
         let environment = [("PATH", "/usr/bin:/bin")].into_iter().chain(variable);
-        Shell::observe("/bin/bash".as_ref(), &Vec::from_iter(environment.map(|(name, value)| (name.into(), value.into()))))
+        Shell::observe(
+            "/bin/bash".as_ref(),
+            &Vec::from_iter(environment.map(|(name, value)| (name.into(), value.into()))),
+        )
     }
 
     #[test]
     fn only_one_program_with_fixed_arguments_has_a_shortcut() {
         let shell = shell(None).unwrap();
         let words = |command| shell.shortcut(command).map(|shortcut| shortcut.words);
-        assert_eq!(words(" sort  -k2,3 --x=a'b c'd '' '$1 | *'").unwrap(), ["sort", "-k2,3", "--x=ab cd", "", "$1 | *"]);
+        assert_eq!(
+            words(" sort  -k2,3 --x=a'b c'd '' '$1 | *'").unwrap(),
+            ["sort", "-k2,3", "--x=ab cd", "", "$1 | *"]
+        );
         for command in [
-            "", " ", "''", "echo a", "'echo' a", "time ls", "if", "A=1 env", "-x", "%1", "ls *", "ls ~", "ls $A", "ls; ls",
-            "ls\nls", "ls #", "ls 'a", "ls \"a\"", "ls a\\ b", "ls {a,b}", "ls > a", "! ls", "ls é", ". file",
+            "", " ", "''", "echo a", "'echo' a", "time ls", "if", "A=1 env", "-x", "%1", "ls *", "ls ~", "ls $A",
+            "ls; ls", "ls\nls", "ls #", "ls 'a", "ls \"a\"", "ls a\\ b", "ls {a,b}", "ls > a", "! ls", "ls é",
+            ". file",
         ] {
             assert_eq!(words(command), None, "{command}");
         }
@@ -100,7 +110,9 @@ mod tests {
 
     #[test]
     fn there_is_none_where_bash_would_do_more() {
-        for variable in [("BASH_ENV", "/dev/null"), ("BASH_FUNC_ls%%", "() { :; }"), ("SHELLOPTS", "xtrace"), ("LC_ALL", "xx_YY")] {
+        for variable in
+            [("BASH_ENV", "/dev/null"), ("BASH_FUNC_ls%%", "() { :; }"), ("SHELLOPTS", "xtrace"), ("LC_ALL", "xx_YY")]
+        {
             assert!(shell(Some(variable)).is_none(), "{variable:?}");
         }
         assert!(shell(Some(("PS1", "$"))).unwrap().changes.contains(&("PS1".into(), None)));

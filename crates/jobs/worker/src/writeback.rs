@@ -46,8 +46,10 @@ impl ScratchDisk {
     /// It blocks.
     fn check(&self) -> io::Result<()> {
         // A probe does not notice that its filesystem has been shut down, or has turned read-only after an error.
-        let takes_files =
-            || rustix::fs::openat(&self.folder, ".", OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR).is_ok();
+        let takes_files = || {
+            rustix::fs::openat(&self.folder, ".", OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR)
+                .is_ok()
+        };
         let checked = match &self.probe {
             Some(probe) => probe.check().and_then(|()| if takes_files() { Ok(()) } else { self.flush() }),
             None => self.flush(),

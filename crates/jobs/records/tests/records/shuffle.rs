@@ -173,7 +173,8 @@ fn ranges_are_even_when_so_many_maps_are_alike_that_their_samples_are_thinned() 
 fn ranges_are_even_when_keys_share_a_long_start() {
     for (shared_bytes, maps, lines) in [(140, 1, 4000), (300, 5, 800), (4000, 4, 500), (200, 400, 1)] {
         let (top, random) = ("/cohort".repeat(600), &mut SmallRng::seed_from_u64(1));
-        let mut line = |_| format!("{top:.shared_bytes$}/{:08}.cram\t1\n", random.random_range(0..100_000_000)).into_bytes();
+        let mut line =
+            |_| format!("{top:.shared_bytes$}/{:08}.cram\t1\n", random.random_range(0..100_000_000)).into_bytes();
         let maps = Vec::from_iter((0..maps).map(|_| (0..lines).flat_map(&mut line).collect()));
         let parts = check(&maps, Partitioning::Range { parts: 8 }, 1 << 20, 4096);
         let even_bytes = parts.concat().len() / 8;
@@ -185,7 +186,8 @@ fn ranges_are_even_when_keys_share_a_long_start() {
 #[test]
 fn no_line_is_missed_where_a_sample_is_shorter_than_a_split_point() {
     let line = |folder: &str, number: usize| format!("{}{number:04}\n", folder.repeat(200)).into_bytes();
-    let maps = [[line("a", 0), line("b", 999), line("c", 0)].concat(), (0..1000).flat_map(|it| line("b", it)).collect()];
+    let maps =
+        [[line("a", 0), line("b", 999), line("c", 0)].concat(), (0..1000).flat_map(|it| line("b", it)).collect()];
     check(&maps, Partitioning::Range { parts: 8 }, 1 << 20, 4096);
     let mut sorter = Sorter::new(Partitioning::Range { parts: 8 }, budget(1 << 20));
     sorter.push(&[line("a", 0), line("b", 999)].concat()).unwrap();

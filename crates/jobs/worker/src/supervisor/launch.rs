@@ -110,7 +110,9 @@ impl Launch {
     /// Whether a variable names a folder on which its account has these bits of a mode.
     fn may_use(&self, variable: &str, bits: u32) -> bool {
         let given = self.environment.iter().rfind(|(name, _)| name == variable);
-        given.and_then(|(_, folder)| std::fs::metadata(folder).ok()).is_some_and(|it| it.is_dir() && self.has_rights(&it, bits))
+        given
+            .and_then(|(_, folder)| std::fs::metadata(folder).ok())
+            .is_some_and(|it| it.is_dir() && self.has_rights(&it, bits))
     }
 
     pub(super) fn has_rights(&self, file: &Metadata, bits: u32) -> bool {

@@ -108,7 +108,14 @@ struct Supervision {
 fn serve() -> io::Result<()> {
     shed_inheritance()?;
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let mut supervision = Supervision { worker, tripwire: Tripwire::new()?, namespace: None, account_files: None, probes: LossProbes::default(), reaped_moved_bytes: 0 };
+    let mut supervision = Supervision {
+        worker,
+        tripwire: Tripwire::new()?,
+        namespace: None,
+        account_files: None,
+        probes: LossProbes::default(),
+        reaped_moved_bytes: 0,
+    };
     loop {
         match receive(&mut supervision.worker)? {
             (SupervisorOrder::Isolate(plan), _) => supervision.isolate(plan)?,

@@ -23,7 +23,8 @@ use tokio::task::JoinHandle;
 
 use super::launch::{Launch, TaskAccount};
 use super::messages::{
-    CommandEnd, CommandSample, Exit, Interruption, OpenedDisk, SupervisorMessage, SupervisorOrder, frame, receive_with, send_with,
+    CommandEnd, CommandSample, Exit, Interruption, OpenedDisk, SupervisorMessage, SupervisorOrder, frame, receive_with,
+    send_with,
 };
 use super::namespace::NamespacePlan;
 use super::{PROGRAM_NAME, procfs};
@@ -216,7 +217,9 @@ impl Supervisor {
                 match receive(&mut reading).await? {
                     SupervisorMessage::Running(sample) => seen(sample),
                     SupervisorMessage::Ended(end) => return Ok(end),
-                    SupervisorMessage::Ready(_) | SupervisorMessage::Disks(_) => return Err(io::ErrorKind::InvalidData.into()),
+                    SupervisorMessage::Ready(_) | SupervisorMessage::Disks(_) => {
+                        return Err(io::ErrorKind::InvalidData.into());
+                    }
                 }
             }
         };

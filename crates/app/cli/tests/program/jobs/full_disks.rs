@@ -159,7 +159,9 @@ fn check_script_that_loses_a_write(thin_folder: &str, flags: &str, last_command:
 /// Its worker may die before the script ends, and the next run would take the checkpoint for finished work.
 #[test]
 fn a_script_commits_nothing_after_its_disk_has_lost_a_write() {
-    for (disk, saving) in [("disk", "echo zeros > checkpoint"), ("temporary", "echo zeros | pactfs put - /ada/checkpoint")] {
+    for (disk, saving) in
+        [("disk", "echo zeros > checkpoint"), ("temporary", "echo zeros | pactfs put - /ada/checkpoint")]
+    {
         check_script_that_loses_a_write(disk, "--requeue", &format!("{saving}; sleep 1000"), "JobState=FAILED");
     }
 }
@@ -185,12 +187,14 @@ fn no_disk_is_flushed_to_look_for_lost_writes() {
     let rig = with_ada(Rig::without_accounts(1, 1));
     let mounting = "mkdir -p temporary; mount -t tmpfs own disk; mount -t tmpfs temporary temporary";
     let wrapper = format!(r#"unshare --mount sh -ec 'mkdir -p disk; {mounting}; exec "$@"' sh"#);
-    let _worker = rig.replace_worker(&wrapper, "--data disk/worker --log pactfs_worker::writeback=debug --restart-grace 1s");
+    let _worker =
+        rig.replace_worker(&wrapper, "--data disk/worker --log pactfs_worker::writeback=debug --restart-grace 1s");
     let temporary = format!("{}/temporary", rig.scratch().display());
     rig.put("/in", "x\n");
     let command = "cat > step; cp step $TMPDIR; ls -A $TMPDIR";
     assert_eq!(rig.run("job", "/in", &format!("env.TMPDIR = '{temporary}'\nmap.command = '{command}'")), "step\n");
-    let id = submit(&rig, &format!("--export=ALL,TMPDIR={temporary}"), "echo made > $TMPDIR/step; cp $TMPDIR/step result");
+    let id =
+        submit(&rig, &format!("--export=ALL,TMPDIR={temporary}"), "echo made > $TMPDIR/step; cp $TMPDIR/step result");
     check_ends(&rig, &id, &["JobState=COMPLETED"]);
     let flushes = || rig.sh("cat log").matches("flushing a scratch disk").count();
     assert_eq!(flushes(), 0);

@@ -43,7 +43,7 @@ fn a_program_that_starts_without_bash_cannot_tell() {
     let files = [("look", looking), ("bare", "echo ${BASH_VERSION:+bash}"), ("orphan", "#!/nowhere")];
     for rig in [Rig::new(1, 1), Rig::without_accounts(1, 1)].map(rig_with_input) {
         files.iter().for_each(|(name, content)| fs::write(rig.local.join(name), content).unwrap());
-        rig.sh("cd $LOCAL; chmod +x look bare orphan; touch plain");
+        rig.sh("cd local; chmod +x look bare orphan; touch plain");
         let shipped = "files = ['$LOCAL/look', '$LOCAL/bare', '$LOCAL/orphan', '$LOCAL/plain']";
         let commands = ["./look a 'b  c' ''", "printenv _", "cat /proc/self/cmdline", "./bare", "./orphan", "./plain"];
         for (number, command) in commands.into_iter().chain(["missing", "ls /nowhere", "/usr"]).enumerate() {

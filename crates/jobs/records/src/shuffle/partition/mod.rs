@@ -88,7 +88,9 @@ impl Partition {
     pub fn with_short_keys(&self) -> Self {
         let short = |key: &Vec<u8>| key[..key.len().min(SHORT_KEY_BYTES)].to_vec();
         match self {
-            Partition::Range { from, until } => Partition::Range { from: short(from), until: until.as_ref().map(short) },
+            Partition::Range { from, until } => {
+                Partition::Range { from: short(from), until: until.as_ref().map(short) }
+            }
             Partition::Hash { .. } => self.clone(),
         }
     }
