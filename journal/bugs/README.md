@@ -189,7 +189,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [dangling-link-among-one-tasks-outputs-is-published](dangling-link-among-one-tasks-outputs-is-published.md) | A link among one task's outputs was published though it dangled behind another |
 | [dangling-link-into-an-output-below-a-machine-folder](dangling-link-into-an-output-below-a-machine-folder.md) | A job published a dangling link if its output lay below a machine's folder |
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
-| [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder (open) |
+| [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
 | [datanode-outage-refuses-a-user-with-snapshots](datanode-outage-refuses-a-user-with-snapshots.md) | An outage of the datanodes refused a user on a roomy cluster |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
@@ -524,7 +524,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [make-misses-a-write-that-commits-later](make-misses-a-write-that-commits-later.md) | `make` and `tar -g` missed a write that committed after they had run |
 | [many-cats-in-a-script-hang](many-cats-in-a-script-hang.md) | A batch script with over 128 file commands in one pipeline hangs for good (open) |
 | [many-cats-in-one-pipeline-hang](many-cats-in-one-pipeline-hang.md) | Many `cat`s in one pipeline hung a transaction for ever |
-| [many-links-within-an-output-fail-a-machine-link](many-links-within-an-output-fail-a-machine-link.md) | Many absolute links within an output fail a sound link to the machine (open) |
+| [many-links-within-an-output-fail-a-machine-link](many-links-within-an-output-fail-a-machine-link.md) | Many absolute links within an output fail a sound link to the machine |
 | [many-reads-bar-resume](many-reads-bar-resume.md) | A job could be neither resumed nor joined if one task had looked at 2,000 paths |
 | [mapped-page-races-with-pwrite](mapped-page-races-with-pwrite.md) | A busy mapping undid `pwrite`s to its page |
 | [mapped-stores-are-lost-in-silence-beside-another-mount](mapped-stores-are-lost-in-silence-beside-another-mount.md) | Half of a file that two mounts had mapped was lost in silence |

@@ -10,8 +10,8 @@
 
 **Cost.** A task with an absolute link among its `outputs` asks for the site path.
 
-**Tried since.** An independent test found that this fix caused [one bug](dangling-link-into-an-output-below-a-machine-folder.md), which is mended. It saw each of these once, and they are open.
-A dangling link is still published if it comes back into the output by a link outside it or by an absolute path with `..`, or if the output lies below a linked folder: see [what is left](dangling-link-through-a-machine-link-is-published.md).
-And since this fix, a task's link to `/usr/nope/../bin/env` elsewhere has its sound link to `/usr/bin/env` refused.
+**Tried since.** An independent test found that this fix caused [one bug](dangling-link-into-an-output-below-a-machine-folder.md), which is mended. It saw each of these once, and they ended when [the rule changed](dangling-link-through-a-machine-link-is-published.md).
+A dangling link was still published if it came back into the output by a link outside it or by an absolute path with `..`, or if the output lay below a linked folder.
+And a task's link to `/usr/nope/../bin/env` elsewhere had its sound link to `/usr/bin/env` refused.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

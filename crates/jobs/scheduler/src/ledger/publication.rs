@@ -174,7 +174,7 @@ pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Resu
                 )));
             }
             let is_sound = match machine_paths.get_or_try_init(|| read_machine_paths(now, job)).await? {
-                Some(paths) => leads_to_machine(txn, link.clone(), paths).await?,
+                Some(paths) => leads_to_machine(txn, link.clone(), output, paths).await?,
                 // An older worker ran some task, so only a link within the output is known to be wrong.
                 None => end.below(output).is_none(),
             };
@@ -247,31 +247,35 @@ impl OutputWalk {
 fn dangles(link: &FsPath, end: &FsPath) -> Error {
     Error::invalid(format!(
         "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs or on its task's machine, so it would lead nowhere; \
-         copy the file, leave the link out, or have its folder added to the workers' --machine-folders"
+         copy the file or leave the link out. A link to a machine's file must name it in full, within the workers' --machine-folders"
     ))
 }
 
-/// Whether `path`, which dangles, leads through a link whose text is at or below one of the `machine_paths`, and
-/// which its task's machine had.
-async fn leads_to_machine(files: &Files, mut path: FsPath, machine_paths: &FxHashSet<u64>) -> Result<bool> {
-    // `beyond` has the names that follow `path`, last first.
-    let (mut links_followed, mut beyond) = (0, Vec::new());
-    while links_followed < LINKS_FOLLOWED_MAX {
-        let Some(above) = path.parent() else { break };
-        let Some(found) = unless_refused(files.lstat(&path).await)? else {
-            beyond.extend(path.name().map(str::to_owned));
-            path = above;
-            continue;
-        };
-        let Some(target) = found.target else { break };
+/// Whether `path`, which dangles in pactfs, is a chain of links whose last names a file that its task's machine had.
+///
+/// A worker checks only the text of each link that its task made. So a path that goes on past a link to the machine, as `b` does
+/// with `a -> /usr` and `b -> a/bin`, has been checked by nobody.
+async fn leads_to_machine(
+    files: &Files,
+    mut path: FsPath,
+    output: &FsPath,
+    machine_paths: &FxHashSet<u64>,
+) -> Result<bool> {
+    for _ in 0..LINKS_FOLLOWED_MAX {
+        let target = unless_refused(files.lstat(&path).await)?.and_then(|found| found.target);
+        let Some((target, above)) = target.zip(path.parent()) else { break };
         let plain = PathBuf::from_iter(Path::new(&target).components());
-        let is_vouched_for = |it: &Path| it == "/dev/null" || machine_paths.contains(&digest(&it.to_string_lossy()));
-        if plain.iter().all(|name| name != "..") && plain.ancestors().any(is_vouched_for) {
-            let whole = beyond.iter().rev().fold(plain, |path, name| path.join(name));
-            let is_missing = |it: &Path| machine_paths.contains(&digest(&Win::missing_path(&it.to_string_lossy())));
-            return Ok(!(whole.ancestors().any(is_missing) || is_missing(Win::ALL_MISSING.as_ref())));
+        // A `..` that follows a name may climb out of such a link.
+        if plain.iter().skip_while(|&name| name == "." || name == "..").any(|name| name == "..") {
+            break;
         }
-        (path, links_followed) = (if target.starts_with('/') { FsPath::root() } else { above }, links_followed + 1);
+        let is_vouched_for = |it: &Path| it == "/dev/null" || machine_paths.contains(&digest(&it.to_string_lossy()));
+        // The output may itself lie below one of the machine's folders.
+        if !plain.starts_with(output.as_str()) && plain.ancestors().any(is_vouched_for) {
+            let is_missing = |it: &Path| machine_paths.contains(&digest(&Win::missing_path(&it.to_string_lossy())));
+            return Ok(!(plain.ancestors().any(is_missing) || is_missing(Win::ALL_MISSING.as_ref())));
+        }
+        path = if target.starts_with('/') { FsPath::root() } else { above };
         for name in link_destination(files.site().await?.as_ref(), &target).split('/') {
             path = match name {
                 "" | "." => path,

@@ -22,10 +22,10 @@ use pactfs_types::{FsPath, TaskLabel, wire};
 
 use super::{CommandResults, Printed, RunningAttempt};
 use crate::error::{AttemptError, AttemptResult};
-use crate::outputs::{LocalPlaces, Outputs, absolute_target, missing_targets, older_targets, refuse_local_links};
+use crate::outputs::{LocalPlaces, Outputs, missing_targets, older_targets, refuse_local_links};
 use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
-use crate::working_folder::{OutputEntries, OutputEntry, WorkingFolder};
+use crate::working_folder::{OutputEntry, WorkingFolder};
 
 const NOTED_READS_BYTES_MAX: usize = 128 << 10;
 
@@ -93,6 +93,7 @@ impl RunningAttempt {
         let plain = |path: &PathBuf| PathBuf::from_iter(path.components()).display().to_string();
         let mut paths = Vec::from_iter(ran.machine_paths.iter().filter(|_| ran.used_txn).map(plain));
         let mut targets = Vec::from_iter(ran.link_targets.drain(..).map(PathBuf::from));
+        targets.retain(|target| !target.starts_with(self.job.job.spec.output.as_str()));
         targets.retain(|target| ran.machine_paths.iter().any(|path| target.starts_with(path)));
         if !targets.is_empty() {
             let missing = self.context.host.blocking(move || missing_targets(targets)).await;
@@ -287,7 +288,10 @@ impl RunningAttempt {
                 let ((older, entries, folder), bytes_max) =
                     (host.blocking(find).await?, processes.work_directory.limits.scratch_bytes);
 
-                ran.link_targets.extend(self.absolute_targets(&entries).await?);
+                ran.link_targets.extend(entries.values().filter_map(|entry| match entry {
+                    OutputEntry::Link { target } => Some(target.clone()),
+                    _ => None,
+                }));
                 ran.output_bytes =
                     outputs.store(host, &ran.txn, folder, entries, &mut ran.write_behind, bytes_max).await?;
                 ran.used_txn = true;
@@ -299,15 +303,6 @@ impl RunningAttempt {
             Err(error) => Err(outputs.explain(error).await),
             won => won,
         }
-    }
-
-    async fn absolute_targets(&self, entries: &OutputEntries) -> AttemptResult<Vec<String>> {
-        if !entries.values().any(|entry| matches!(entry, OutputEntry::Link { target } if target.starts_with('/'))) {
-            return Ok(Vec::new());
-        }
-        let (output, site) = (&self.job.job.spec.output, self.job.client.site().await?);
-        let links = entries.iter().filter(|(_, entry)| matches!(entry, OutputEntry::Link { .. }));
-        Ok(links.filter_map(|(name, _)| absolute_target(entries, name, output, site.as_ref())).collect())
     }
 
     /// Whether it has no `outputs`, and made files in its working folder all the same.

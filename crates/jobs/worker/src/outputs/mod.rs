@@ -25,7 +25,6 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobId;
 use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
-use pactfs_types::site::{Site, link_destination};
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
 
@@ -97,56 +96,9 @@ pub(crate) fn older_targets(
 /// Those that this machine lacks, or [a stand-in](Win::ALL_MISSING) if a record has no room for them. It blocks.
 pub(crate) fn missing_targets(targets: Vec<PathBuf>) -> Vec<PathBuf> {
     let is_missing = |it: &PathBuf| it.metadata().is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied);
-    let missing = Vec::from_iter(BTreeSet::from_iter(targets).into_iter().filter(is_missing).map(without_climbs));
+    let missing = Vec::from_iter(BTreeSet::from_iter(targets).into_iter().filter(is_missing));
     let bytes: usize = missing.iter().map(|target| target.as_os_str().len()).sum();
     if bytes <= OLDER_TARGETS_BYTES_MAX { missing } else { vec![Win::ALL_MISSING.into()] }
-}
-
-/// The scheduler knows a target by this path, since it takes `..` by the text alone.
-fn without_climbs(target: PathBuf) -> PathBuf {
-    target.iter().fold(PathBuf::new(), |mut path, name| {
-        if name == ".." {
-            path.pop();
-        } else {
-            path.push(name);
-        }
-        path
-    })
-}
-
-/// The absolute path outside the `output` that `link` leads to by way of the links among the `entries`, once those are published there.
-/// Failing that it is the first within the `output`, which may itself lie below one of the machine's folders.
-pub(crate) fn absolute_target(
-    entries: &OutputEntries,
-    link: &str,
-    output: &FsPath,
-    site: Option<&Site>,
-) -> Option<String> {
-    let top = Vec::from_iter(output.names());
-    let (mut at, mut names, mut links_followed) = (top.clone(), Vec::from_iter(link.rsplit('/')), 0);
-    let mut within = None;
-    while let Some(name) = names.pop().filter(|_| links_followed <= LINKS_FOLLOWED_MAX) {
-        match name {
-            "" | "." => continue,
-            ".." => _ = at.pop(),
-            name => at.push(name),
-        }
-        let entry = at.strip_prefix(&top[..]).and_then(|below| entries.get(&below.join("/")));
-        let Some(OutputEntry::Link { target }) = entry else { continue };
-        let destination = link_destination(site, target);
-        let whole = || Vec::from_iter([target.as_str()].into_iter().chain(names.iter().rev().copied())).join("/");
-        if !target.starts_with('/') {
-            at.pop();
-        } else if Path::new(destination).starts_with(output.as_str()) {
-            within.get_or_insert_with(whole);
-            at.clear();
-        } else {
-            return Some(whole());
-        }
-        names.extend(destination.rsplit('/'));
-        links_followed += 1;
-    }
-    within
 }
 
 fn mtime_ns(metadata: &Metadata) -> i64 {

@@ -212,11 +212,13 @@ fn no_link_is_published_that_dangles_behind_another_or_after_many() {
         "ln -s /usr/share a; ln -s /pactfs/out/job/a/no-such result",
         "ln -s /usr/share a; ln -s ../job/a/no-such result",
         "ln -s /usr a; ln -s a/bin/../no-such result",
+        "ln -s /usr a; ln -s a/no-such/.. result",
+        "touch done; pactfs ln -s /usr/share $PACTFS_OUT/a; pactfs ln -s a/no-such $PACTFS_OUT/result",
         "for n in $(seq 40); do pactfs ln -s /usr/a/$(printf %01000d $n) /l$n; done; ln -s /usr/share/no-such result",
     ] {
         check_says(&rig.refused(&run(command)), &["/out/job/result is a link", "lead nowhere"]);
     }
-    rig.sh(&run("ln -s /usr a; ln -s a/bin b; ln -s b/env c; ln -s /out/job/a/bin d; ln -s ../job/a/bin/../bin/env e"));
+    rig.sh(&run("ln -s /usr/bin/env a; ln -s a b; ln -s ./b c; ln -s /out/job/c d; ln -s ../job/d e"));
 }
 
 #[test]
@@ -225,7 +227,11 @@ fn no_link_is_published_that_dangles_within_an_output_below_a_machines_folder() 
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir -p /usr/local/pipeline");
     let run = |target: &str| {
-        let command = format!("echo made > v2; ln -s /usr/local/pipeline/tool/{target} current");
+        // Together their texts are more than a task's record could list as missing.
+        let others = "n=$(printf %0200d 0); touch $n; for i in $(seq 200); do ln -s $n $n$i; ln -s $out/$n$i $i; done";
+        let command = format!(
+            "out=/usr/local/pipeline/tool; echo made > v2; ln -s $out/{target} current; ln -s /usr/bin/env env; {others}"
+        );
         let places = "name = 'job'\ninput = ['/in']\noutput = '/usr/local/pipeline/tool'";
         let spec = format!("{places}\nmap = {{ outputs = ['*'], command = '{command}' }}");
         std::fs::write(rig.scratch().join("job.toml"), spec).unwrap();
