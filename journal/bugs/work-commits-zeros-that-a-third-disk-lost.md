@@ -7,6 +7,7 @@ When the task's worker had that `TMPDIR`, the task was run again and its output 
 Any other is passed over, as is `/tmp` if it is on neither.
 
 **Fix.** None has been written. Asking every disk of the machine was rejected, since each task would wait for a datanode's disks, and hang with any of them. The worker does not know which others a command has written to.
+[Three other ways](../asking-without-flushing.md#a-third-disk-is-still-not-asked) were weighed.
 
 **Test.** [A script](../../bugs/open/work-commits-zeros-that-a-third-disk-lost).
 
