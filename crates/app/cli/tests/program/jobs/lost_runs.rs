@@ -219,10 +219,20 @@ impl Drop for DiskForRuns<'_> {
 }
 
 #[test]
+fn a_worker_with_much_memory_keeps_a_large_run_there() {
+    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(4 << 30), ..Rig::settings(1, 1) });
+    rig.put("/in", "x\n");
+    let files = "ls $LOCAL/../cluster/worker1/tasks/runs | wc -l";
+    let stages = format!("map.command = 'seq -f %0999g 40000'\nreduce = {{ command = 'wc -l; {files}', tasks = 1 }}");
+    assert_eq!(rig.run("large", "/in", &format!("duplicates = false\n{stages}")), "40000\n0\n");
+}
+
+#[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
     // SAFETY: it changes only which mounts this thread sees.
     let may_mount = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
-    let rig = Rig::without_accounts(1, 1);
+    // Such a worker has 32 MiB for runs.
+    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(256 << 20), ..Rig::settings(1, 1) });
     // A worker keeps no runs on a disk that is nearly full, as the machine's may be.
     let _own_disk = may_mount.then(|| DiskForRuns::mount(&rig));
     let disk = rustix::fs::statvfs(&rig.local).unwrap();
