@@ -1,6 +1,7 @@
-//! The programs' allocator: mimalloc behind a thread cache, except for large buffers.
+//! The programs' allocator: mimalloc behind a thread cache, except for buffers that get huge pages.
 
 mod large;
+mod pool;
 mod recent;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -15,6 +16,7 @@ use rustix::mm::{Advice, madvise};
 
 pub use self::large::keep_spares;
 use self::large::{HUGE_PAGE_BYTES, Large};
+pub use self::pool::pool_buffers;
 use self::recent::{Class, WORD_BYTES, mi_free};
 
 const HUGE_HEAP_BYTES: usize = 512 << 20;
@@ -97,6 +99,7 @@ unsafe impl GlobalAlloc for Allocator {
         }
         match layout.align() {
             alignment if Large::suits(layout.size(), alignment) => Large.alloc(layout),
+            _ if let Some(buffer) = pool::take(layout) => buffer,
             // Every object has this much, and asking for it takes a slower path.
             ..=WORD_BYTES => mi_malloc(layout.size()),
             _ => MiMalloc.alloc(layout),
@@ -107,6 +110,9 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if Large::suits(layout.size(), layout.align()) {
             Large.alloc_zeroed(layout)
+        } else if let Some(buffer) = pool::take(layout) {
+            buffer.write_bytes(0, layout.size());
+            buffer
         } else {
             MiMalloc.alloc_zeroed(Layout::from_size_align_unchecked(padded(layout), layout.align()))
         }
@@ -116,7 +122,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, object: *mut u8, layout: Layout) {
         if Large::suits(layout.size(), layout.align()) {
             Large.dealloc(object, layout)
-        } else if !Class::of(layout).is_some_and(|class| class.keep(object)) {
+        } else if !Class::of(layout).is_some_and(|class| class.keep(object)) && !pool::give_back(object, layout.size())
+        {
             MiMalloc.dealloc(object, layout)
         }
     }
@@ -125,10 +132,11 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, object: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         match (Large::suits(layout.size(), layout.align()), Large::suits(size, layout.align())) {
             (true, true) => Large.realloc(object, layout, size),
-            (false, false) => {
+            (false, false) if pool::fits(object, layout.size(), size) => object,
+            (false, false) if !pool::holds(object, layout.size()) && !pool::wants(size) => {
                 MiMalloc.realloc(object, layout, padded(Layout::from_size_align_unchecked(size, layout.align())))
             }
-            (true, false) | (false, true) => {
+            _ => {
                 let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
                 if !moved.is_null() {
                     moved.copy_from_nonoverlapping(object, layout.size().min(size));
