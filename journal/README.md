@@ -76,6 +76,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [real-programs](real-programs.md) | What does pactfs cost real aligners and callers, and why did the bare night leave cores idle? |
 | [waiting-for-a-core](waiting-for-a-core.md) | Why is a seventh of the processors idle during the night, and can priorities fill it? |
 | [lending-slots](lending-slots.md) | Where do the troubled night's seconds go, and should a task that waits keep its slot? |
+| [cheaper-attempts](cheaper-attempts.md) | What does an attempt cost its worker, and what did bash, sort memory and huge pages each have to do with it? |
 | [asking-without-flushing](asking-without-flushing.md) | How does a worker learn that its scratch disk has lost a write, without `syncfs`? |
 | [step-reapers](step-reapers.md) | Who owns the processes of an `srun` step, and when are they killed? |
 | [long-keys](long-keys.md) | How are keys with a long common start spread over range partitions? |

@@ -39,21 +39,23 @@ fn a_task_ends_when_all_its_descendants_have() {
 fn a_program_that_starts_without_bash_cannot_tell() {
     let looking = r#"#!/bin/sh
         tr '\0' '\n' < /proc/$$/environ | grep -v "^PACTFS_\|=$PWD$" | sort; tr '\0' '|' < /proc/$$/cmdline; id -u; umask
-        grep '^Sig[BI]' /proc/$$/status; cat /proc/$$/limits; test "$PWD" = "$(pwd -P)" && test -n "$PACTFS_TXN" && cat"#;
+        cat /proc/$$/limits; test "$PWD" = "$(pwd -P)" && test -n "$PACTFS_TXN" && cat"#;
     let files = [("look", looking), ("bare", "echo ${BASH_VERSION:+bash}"), ("orphan", "#!/nowhere")];
     for rig in [Rig::new(1, 1), Rig::without_accounts(1, 1)].map(rig_with_input) {
         files.iter().for_each(|(name, content)| fs::write(rig.local.join(name), content).unwrap());
         rig.sh("cd local; chmod +x look bare orphan; touch plain");
         let shipped = "files = ['$LOCAL/look', '$LOCAL/bare', '$LOCAL/orphan', '$LOCAL/plain']";
-        let commands = ["./look a 'b  c' ''", "printenv _", "cat /proc/self/cmdline", "./bare", "./orphan", "./plain"];
-        for (number, command) in commands.into_iter().chain(["missing", "ls /nowhere", "/usr"]).enumerate() {
+        let signals = "grep '^Sig[BI]' /proc/self/status";
+        let succeeding = ["./look a 'b  c' ''", "printenv _", "cat /proc/self/cmdline", signals, "./bare"];
+        let failing = ["./orphan", "./plain", "missing", "ls /nowhere", "/usr"];
+        for (number, command) in succeeding.into_iter().chain(failing).enumerate() {
             let [direct, by_bash] = ["", "\t"].map(|tab| {
                 let name = format!("job-{number}-{}", tab.len());
                 let spec = rig.spec(&name, "/in", &format!("{}\n{shipped}", once(&format!("{tab}{command} "))));
                 let output = rig.try_sh(&format!("pactfs job run {spec} && pactfs cat /out/{name}/part-00000 > got"));
                 let attempt = rig.attempts(&name).remove(0);
                 let got = (output.code == Some(0)).then(|| rig.sh("cat got"));
-                assert_eq!(got.is_some(), number < 4, "{command}: {}", output.stderr);
+                assert_eq!(got.is_some(), number < succeeding.len(), "{command}: {}", output.stderr);
                 (got, attempt.reason, attempt.stderr)
             });
             assert_eq!(direct, by_bash, "{command}");
