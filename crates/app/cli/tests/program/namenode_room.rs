@@ -65,8 +65,11 @@ async fn a_removal_of_pinned_files_is_not_refused_for_what_earlier_ones_might_ha
 #[tokio::test]
 async fn a_user_who_fills_the_namenodes_does_not_stop_another() {
     let Some(SmallDisks(cluster)) = &SmallDisks::new(small()) else { return };
-    let (eve, _) = (connect(cluster, "eve"), cluster.add_user("bob", "lab"));
     leave_free(cluster, "nn?", 40);
+    // A coordinator measures the disks before it serves, and then each second. She must not start on figures from before the filler.
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    let (eve, _) = (connect(cluster, "eve"), cluster.add_user("bob", "lab"));
     let add = |nth: u32| {
         let (path, note): (FsPath, _) =
             (format!("/junk-{nth}").parse().unwrap(), random_bytes(USER_NOTE_BYTES_MAX).into());
