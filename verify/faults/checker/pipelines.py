@@ -122,7 +122,10 @@ def _resuming(job, failure):
 
 def _joining(job):
     """A fault may make either command exit 1, but cannot make it speak of `--again`."""
-    if (joined := job.get("joined")) and ("--again" in joined["said"]) != ("nothing ran" in joined["said"]):
+    if (joined := job.get("joined")) and job["peeks"]:
+        if joined["code"] == 0:
+            yield "resume", f"it was joined though it had changed what it read: {joined}"
+    elif joined and ("--again" in joined["said"]) != ("nothing ran" in joined["said"]):
         yield "resume", f"it was called stale though nothing had changed: {joined}"
     elif joined and "has changed" in joined["said"]:
         yield "resume", f"it was told of a change though there had been none: {joined}"

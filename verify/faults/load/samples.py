@@ -7,6 +7,9 @@ and reads those outputs. Meanwhile another user has a job of the same name, whic
     changing    the reference keeps being rewritten, in two files at once, while the tasks read it
     resumed     one sample is bad, so the job fails with `keep_going`; the sample is mended, and the job resumed
     spoilt      the same, but a sample whose task had finished is changed too, so resuming must be refused
+
+Most jobs look for their own effects in `data`, which must not show them. They thereby change what they read, so pactfs cannot
+tell whether they are up to date. The others do not look, and must be up to date until something else changes.
 """
 
 import gzip
@@ -40,7 +43,7 @@ echo $quality | pactfs put - $ROOT/effects/of/maps/$mark
 [ $quality != bad ]
 sleep {straggle_s}
 secret=$(cat $d/../{secret} 2>/dev/null || echo closed)
-effects=$(ls $d | grep -c effects || true)
+effects=$({peek} | grep -c effects || true)
 last=$(cat $d/ref/b)
 echo $mark $s $quality $first $last $secret $effects $PACTFS_CORES
 '''
@@ -76,6 +79,7 @@ class Samples:
         self._plan = draw.choice(["changing", "changing", "resumed", "resumed", "spoilt"])
         self._bad = None if self._plan == "changing" else draw.choice(SAMPLES)
         self._cores, self._reduces = draw.choice([1, 1, 2, 3]), draw.random() < 0.4
+        self._peeks = self._plan != "resumed" or zlib.crc32(root.encode()) % 2 == 0
         fields = dict(name=self._name, root=root)
         self._align = ALIGN.format(
             **fields,
@@ -84,6 +88,7 @@ class Samples:
             cores=self._cores,
             lines=SAMPLE_LINES,
             secret=secret,
+            peek="ls $d" if self._peeks else "true",
             straggle_s=draw.choice(["0", "$((PACTFS_ATTEMPT == 0 && PACTFS_TASK == 1 ? 5 : 0))"]),
         ) + (REDUCE if self._reduces else "")
         self._call, self._namesake = CALL.format(**fields), NAMESAKE.format(**fields)
@@ -111,6 +116,7 @@ class Samples:
             user.say("job", "cancel", self._name)
         self._replace()
         facts = dict(path=self._root, user=user.name, plan=self._plan, cores=self._cores, reduces=self._reduces)
+        facts |= dict(peeks=self._peeks)
         self._load.recorder.add(
             "samples", start=start, **facts, **self._seen, sightings=self._sightings, effects=self._effects()
         )
