@@ -49,3 +49,14 @@ The heartbeats' own thread sends only while the stream is late.
 
 A night on 8 workers now takes 1.02 to 1.05 messages to the scheduler for each task, and 0.9 to 1.0 from it. With 80 slots on 8 busy cores it took 1.5 each way.
 Tasks there wait for a processor, and we think that they are then reported asleep, or returned.
+
+The scheduler's processor time was measured only on one machine, with a load of about 100 on 32 cores, and the new program only in the profile `dev`.
+
+| work | 0.7.0, profile `quick` | now, profile `dev` |
+|---|---|---|
+| 150 idle workers, ms a second | 183 | 34 to 40 |
+| 13,200 to 17,600 tiny tasks of 8 jobs on those workers, µs a task | 105 | 67 to 92 |
+| a night of 1,206 tasks in 40 jobs on 8 workers, µs a task | 736 | 685 |
+
+We had expected the last row to fall too. Its profile is flat: the board takes a fifth, and the rest is spread over sockets, the runtime and each job's own transactions.
+So with 30 tasks to a job, the aim of 100 µs is far off, and whether it is met at full size remains to be measured.

@@ -135,6 +135,10 @@ fn an_attempt_whose_old_executor_is_killed_is_run_again() {
     let task = hold_task(&rig, "job");
     let executor = rig.node("worker1").unwrap().executors[0];
     restart(&rig, "TERM");
+    // Until then the scheduler itself would see the executor die, and give another reason.
+    let enrolments =
+        || fs::read_to_string(rig.dir().join("logs/worker1.log")).unwrap().matches("enrolled term").count();
+    eventually("the new executor had enrolled", || enrolments() >= 2);
     rig.arm("job");
     rig.sh(&format!("kill -KILL {executor}"));
     eventually("another took its place", || !task.exists() && !rig.local.join("job").exists());
