@@ -33,3 +33,21 @@ One request checks rights, signs the handle, stats, pins (file, position) and lo
   [That cache](mount-speed.md) saved 12% of the messages in a test of random reads, beside cached locations.
 
 The sequencer's only new work is to hand each decided batch's changed inodes to another task, and only once some file has been opened in this reign.
+
+## What it gained
+
+The machine was busy, and the new figures are of the development build. Each is one run.
+
+| | 0.7.0 | now |
+|---|---|---|
+| 12 scripts with 4,000 files open each | all failed, after 108 restarts | all finished, with at most 2 transactions open |
+| cores of the coordinator while 24 scripts sleep: with no file open; with 60 each | 0.07; 0.39 | 0.11; 0.11 |
+| requests of a mount with 60 files and an output open, besides its session's | about 100 a second (by the code) | 2 a minute |
+| another user's removed 100 MiB, on the disks 10 s later, while one file is open | 301 MiB | none |
+| requests to open a large file, read its start and close it, besides the lookup | 2, and a transaction | 1, and a share of a batch |
+
+## What is left
+
+- A file below `/.snapshots` still holds a transaction, since its reader's rights are checked anew at each read. A second try of a lookup holds one for a moment.
+- A user may still have only 40,000 files open for writing in place. Each such lease is a row, which a new coordinator reads before it serves.
+- `txn list` does not show who keeps a removed file open.

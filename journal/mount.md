@@ -33,6 +33,9 @@ With the page cache the *reader* is nearly out of CPU, presumably allocating and
 here whatever we do. Direct I/O did no better with large reads, and was 14 times slower with the small ones that zlib makes.
 We **kept the page cache**, and widen its read-ahead to 2 MiB where we may, which is as root; the first table has that.
 
+We have since stopped widening it, because the kernel reads as much around every page fault. With 1 MiB, 100 lookups in a mapped table fetched 96 MiB, and with the usual 128 KiB they fetch 14.
+That costs a cold sequential reader on root's mount about 12%: a median of 408 MB/s against 464, in five alternate runs of the development build on a busy machine.
+
 Not tried: pushing pages into the cache from our own threads (`FUSE_NOTIFY_STORE`), which would take that work off the reader. A push
 waits for any page that a pending read has locked, so a mount killed at that moment could wait for itself for good. Still worth trying:
 answering a read whose bytes are at hand on the thread that received it, which saves one wake-up in three.

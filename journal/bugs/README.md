@@ -231,9 +231,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [emptied-datanode-passes-fsck](emptied-datanode-passes-fsck.md) | A datanode whose folder had been emptied signed receipts, and passed `fsck` |
 | [emptied-namenode-fills-up-again](emptied-namenode-fills-up-again.md) | A namenode that gave up its store to make room filled its disk again, for good |
 | [emptied-namenode-passes-wait-safe](emptied-namenode-passes-wait-safe.md) | A namenode whose folder was emptied while it ran passed `wait-safe` and `fsck` |
-| [emptied-scratch-file-needs-tmpdir-again](emptied-scratch-file-needs-tmpdir-again.md) | A removed, open file cannot be written afresh once the mount's `$TMPDIR` has gone (open) |
+| [emptied-scratch-file-needs-tmpdir-again](emptied-scratch-file-needs-tmpdir-again.md) | A removed, open file cannot be written afresh once the mount's `$TMPDIR` has gone |
 | [emptied-scratch-file-stays-unreadable](emptied-scratch-file-stays-unreadable.md) | A removed, open file stays unreadable after it has been written afresh |
-| [emptied-scratch-file-with-little-data-stays-unreadable](emptied-scratch-file-with-little-data-stays-unreadable.md) | A removed, open file that is emptied and given a little data stays unreadable (open) |
+| [emptied-scratch-file-with-little-data-stays-unreadable](emptied-scratch-file-with-little-data-stays-unreadable.md) | A removed, open file that is emptied and given a little data stays unreadable |
 | [empty-eras-slow-the-sequencer](empty-eras-slow-the-sequencer.md) | A file's empty eras multiplied the work of a commit |
 | [empty-restart-makes-new-filesystem](empty-restart-makes-new-filesystem.md) | Namenodes that all started empty made a new filesystem, if the arbiters had restarted too |
 | [empty-s3-folder-is-refused](empty-s3-folder-is-refused.md) | An empty folder in S3 was refused as occupied |
@@ -301,6 +301,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [folder-quota-can-be-passed](folder-quota-can-be-passed.md) | Moving in a large tree took a folder past its quota |
 | [folder-swap-gives-enoent](folder-swap-gives-enoent.md) | A path that existed in every commit was not found |
 | [follower-advised-to-resume](follower-advised-to-resume.md) | A job that had only waited for a failed one gave advice that is refused |
+| [follower-of-a-shared-log-gets-estale](follower-of-a-shared-log-gets-estale.md) | A follower of a log gets `ESTALE` when its own mount and another both append (open) |
 | [follower-reads-a-log-that-never-was](follower-reads-a-log-that-never-was.md) | A reader got a log that never was |
 | [footer-behind-zlib-is-missed](footer-behind-zlib-is-missed.md) | A whole Parquet or ORC file was refused if a layer wrote a short header of its own |
 | [footer-through-a-layer-is-missed](footer-through-a-layer-is-missed.md) | A whole Parquet or ORC file was refused if a layer lay between it and its writer |
@@ -689,7 +690,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
-| [reader-of-a-grown-file-fails-when-another-leaves-a-group](reader-of-a-grown-file-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader of a file that has grown fails when another user leaves a group (open) |
+| [reader-of-a-grown-file-fails-when-another-leaves-a-group](reader-of-a-grown-file-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader of a file that has grown fails when another user leaves a group |
 | [reader-of-a-shared-log-sees-a-torn-line](reader-of-a-shared-log-sees-a-torn-line.md) | A reader of a log that two mounts append to saw a line that nobody wrote |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [readers-copy-codes-a-file-that-has-no-policy](readers-copy-codes-a-file-that-has-no-policy.md) | A reader's copy got a file coded after its owner had dropped the policy |
@@ -908,7 +909,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [silent-sockets-delay-commands](silent-sockets-delay-commands.md) | A stranger's silent sockets delayed everybody's commands |
 | [silent-target-outlasts-timeout](silent-target-outlasts-timeout.md) | A silent target outlasted `--timeout` |
 | [silent-workers-transactions-last-longer](silent-workers-transactions-last-longer.md) | The transactions of a silent worker stay open for 40 s, where 20 were promised |
-| [site-link-has-the-wrong-size](site-link-has-the-wrong-size.md) | Away from the site path, a link's size is not that of its text, and `cpio` copies it to another file (open) |
+| [site-link-has-the-wrong-size](site-link-has-the-wrong-size.md) | Away from the site path, a link's size is not that of its text, and `cpio` copies it to another file |
 | [size-watch-slows-a-commit](size-watch-slows-a-commit.md) | A mount kept asking for the size of a file whose commit was waiting for answers |
 | [skewed-namenode-uses-up-scheduled-snapshots](skewed-namenode-uses-up-scheduled-snapshots.md) | A namenode with a wrong clock used up the scheduled snapshots |
 | [skipped-list-is-counted-as-data-after-upgrade](skipped-list-is-counted-as-data-after-upgrade.md) | A job from before an upgrade read `_SKIPPED` as data |

@@ -6,7 +6,7 @@
 
 **Fix.** A descriptor that reads another user's pin keeps one of its own, from its `open`, and from its first request after the node has moved on. It falls back on that (`reading.rs`).
 
-**Cost.** One more request for such an `open`. [One case is left](reader-of-a-grown-file-fails-when-another-leaves-a-group.md).
+**Cost.** One more request for such an `open`. [One case was mended later](reader-of-a-grown-file-fails-when-another-leaves-a-group.md).
 
 **Test.** `mount::all_users::a_reader_keeps_its_version_when_the_one_who_opened_it_first_leaves_a_group`.
 

@@ -90,14 +90,15 @@ impl Node {
         if own.map(|it| it.appends || !it.access.read).max() == Some(false) { Err(FuseError::STALE) } else { Ok(()) }
     }
 
-    /// Its size, once the door is not halfway to another. The wait is bounded, since a seek has the lock that the door needs.
+    /// Its size, once the door has finished giving the kernel another. Until then a mapping of the new size would have pages
+    /// that the kernel takes to lie beyond the end. The wait is bounded, since a seek has the lock that the door needs.
     /// By then the old last page is whole, so the kernel may have the full size from us.
     pub async fn size_when_grown(&self) -> u64 {
         let began = Instant::now();
         loop {
             {
                 let state = &mut *self.state.lock();
-                let Some(size) = state.shifting_to.filter(|_| state.is_half_grown) else { return state.stat.size };
+                let Some(size) = state.shifting_to.filter(|_| state.is_being_resized) else { return state.stat.size };
                 if began.elapsed() > DOOR_TIME_MAX {
                     state.shift_size(size);
                     return state.stat.size;
@@ -201,6 +202,10 @@ impl Tree {
         let end = node.state.lock().stat.size;
         node.state.lock().may_follow(&newest.stat).then_some(())?;
         let ((rest, last), size) = (new_bytes(&newest, end).await.ok()?, newest.size());
+        let readers = Vec::from_iter(node.state.lock().files.iter().filter(|it| it.access.read).map(|it| it.handle));
+        for reader in readers.into_iter().flat_map(|handle| self.file(handle)) {
+            self.spare_base(&reader, &newest).await;
+        }
         {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
 use parking_lot::MutexGuard;
-use rangemap::RangeSet;
 
 use crate::base::Base;
 use crate::door::Errand;
@@ -17,6 +16,7 @@ use crate::layer::lay_over;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::read_ahead::{ReadAhead, ReadSource};
+use crate::spill::covered_by;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
@@ -37,13 +37,12 @@ impl Tree {
             (range, state.base.clone(), state.spill.clone(), layers)
         };
         let mut patches = match spill {
-            Some(spill) => spill.read().await.patches_in(&range).await?,
+            Some(spill) => spill.read().await.patches_beneath(&layers, &range).await?,
             None => Vec::new(),
         };
         patches.extend(layers);
-        let patched = RangeSet::from_iter(patches.iter().map(|(offset, patch)| *offset..offset + patch.len()));
         let mut parts = Vec::new();
-        if let Some(gap) = patched.gaps(&range).next() {
+        if let Some(gap) = covered_by(&patches).gaps(&range).next() {
             let base = base.ok_or(FuseError::STALE)?;
             if gap.start < base.size() {
                 parts = self.read_base(file, base.clone(), range.start..range.end.min(base.size())).await?;

@@ -2,7 +2,7 @@
 //! writer that nobody disturbs asks nothing.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pactfs_client::Client;
 use rustc_hash::FxHashMap;
@@ -13,20 +13,27 @@ use crate::nodes::Node;
 use crate::tree::Tree;
 
 const FAILURE_GAP: Duration = Duration::from_millis(250);
+/// A lease may have been broken during a pause of this length, while no poll was waiting.
+const PAUSE_TIME: Duration = Duration::from_secs(1);
 
-/// By tenant.
 #[derive(Default)]
-pub struct RecallPolls(FxHashMap<usize, JoinHandle<Option<()>>>);
+pub struct RecallPolls {
+    by_tenant: FxHashMap<usize, JoinHandle<Option<()>>>,
+    last_look: Option<Instant>,
+}
 
 impl RecallPolls {
+    /// Call this often.
     pub fn start_for_leases_of(&mut self, tree: &Arc<Tree>) {
-        self.0.retain(|_, poll| !poll.is_finished());
+        self.by_tenant.retain(|_, poll| !poll.is_finished());
+        let was_paused = self.last_look.replace(Instant::now()).is_some_and(|at| at.elapsed() >= PAUSE_TIME);
         for node in tree.leased_nodes() {
-            if let Some(tenure) = node.shared.tenure.lock().as_ref().filter(|it| it.taken.elapsed() >= TENDING_GAP)
+            if let Some(tenure) = node.shared.tenure.lock().as_mut().filter(|it| it.taken.elapsed() >= TENDING_GAP)
                 && let Some(client) = &tenure.tenant.client
             {
+                tenure.is_in_question |= was_paused;
                 let (tree, tenant) = (Arc::downgrade(tree), tenure.tenant.number);
-                self.0.entry(tenant).or_insert_with(|| tokio::spawn(poll(tree, tenant, client.clone())));
+                self.by_tenant.entry(tenant).or_insert_with(|| tokio::spawn(poll(tree, tenant, client.clone())));
             }
         }
     }
@@ -34,7 +41,7 @@ impl RecallPolls {
 
 impl Drop for RecallPolls {
     fn drop(&mut self) {
-        self.0.values().for_each(JoinHandle::abort);
+        self.by_tenant.values().for_each(JoinHandle::abort);
     }
 }
 

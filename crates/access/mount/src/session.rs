@@ -28,7 +28,6 @@ use crate::tree::Tree;
 use crate::{Caching, Scope};
 
 const DEVICE: &str = "/dev/fuse";
-const KERNEL_READ_AHEAD_KIB: u32 = 1024;
 /// How long a mapping may outlive a transaction's command, as it does while somebody reads that process's `/proc` entry.
 const UNMAPPING_TIME_MAX: Duration = Duration::from_secs(30);
 /// How long a mount that ends waits for its leases to be returned. The cluster copes if they are not.
@@ -118,10 +117,9 @@ impl Served {
         folder: &Path,
     ) -> io::Result<Self> {
         _ = device.set(session.as_fd().try_clone_to_owned()?);
-        let connection = connection_number(folder).inspect(|&number| _ = tree.door.device.set(number));
+        _ = connection_number(folder).map(|number| tree.door.device.set(number));
         tokio::spawn(Tree::keep_up(Arc::downgrade(&tree)));
         if !tree.is_transaction {
-            _ = connection.map(widen_read_ahead);
             tokio::spawn(Tree::follow_changes(Arc::downgrade(&tree)));
             tokio::spawn(Tree::tend_leases(Arc::downgrade(&tree)));
         }
@@ -232,13 +230,8 @@ fn introduce_top_folder(folder: &Path) -> io::Result<()> {
     Command::new("sh").args(["-c", r#"test -d "$1""#, "sh"]).arg(folder).stdin(Stdio::null()).status().map(drop)
 }
 
-/// By which the kernel's settings know a mount. It is its minor device number.
+/// A mount's minor device number.
 fn connection_number(folder: &Path) -> io::Result<u32> {
     // With this flag the kernel does not ask us.
     Ok(statx(CWD, folder, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_dev_minor)
-}
-
-/// For an everyday mount. Only root may. Everyone else's reads arrive 128 KiB at a time, which is slower.
-fn widen_read_ahead(connection: u32) -> io::Result<()> {
-    fs::write(format!("/sys/class/bdi/0:{connection}/read_ahead_kb"), KERNEL_READ_AHEAD_KIB.to_string())
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use pactfs_client::Files;
 use pactfs_types::Result;
+use pactfs_types::op::Stat;
 use pactfs_types::site::{SITE_SETTING, Site, climbs_out};
 use parking_lot::Mutex;
 
@@ -29,15 +30,33 @@ impl SiteLinks {
     }
 
     pub async fn shown(&self, files: &Files, stored: String) -> Result<String> {
-        if !stored.starts_with('/') || self.is_also_at_site.load(Ordering::Relaxed) {
-            return Ok(stored);
+        let site = if self.may_differ(&stored) { self.site(files).await? } else { None };
+        Ok(self.shown_under(site, &stored).unwrap_or(stored))
+    }
+
+    /// Call this when a link is looked up, so that [`Self::size`] can tell. If that fails, so will reading the link.
+    pub async fn prepare_for(&self, files: &Files, target: Option<String>) {
+        if target.is_some_and(|target| self.may_differ(&target)) {
+            _ = self.site(files).await;
         }
-        let site = self.site(files).await?.filter(|site| Path::new(site.path.as_str()) != self.mounted_on);
-        Ok(match (self.mounted_on.to_str(), site.and_then(|site| site.within(&stored))) {
-            (Some(top), Some(rest)) if climbs_out(rest) => format!("{top}{MARK}{NOWHERE}{rest}"),
-            (Some(top), Some(rest)) => format!("{top}{MARK}{rest}"),
-            _ => stored,
-        })
+    }
+
+    /// A link's size is that of the text that is shown, since programs size their buffers by it.
+    pub fn size(&self, stat: &Stat) -> u64 {
+        let stored = stat.target.as_deref().filter(|stored| self.may_differ(stored));
+        let shown = stored.and_then(|stored| self.shown_under(self.known.lock().clone()?.1, stored));
+        shown.map_or(stat.size, |shown| shown.len() as u64)
+    }
+
+    fn may_differ(&self, stored: &str) -> bool {
+        stored.starts_with('/') && !self.is_also_at_site.load(Ordering::Relaxed)
+    }
+
+    /// `None` if it is shown as it is stored.
+    fn shown_under(&self, site: Option<Site>, stored: &str) -> Option<String> {
+        let site = site.filter(|site| Path::new(site.path.as_str()) != self.mounted_on)?;
+        let (top, rest) = (self.mounted_on.to_str()?, site.within(stored)?);
+        Some(if climbs_out(rest) { format!("{top}{MARK}{NOWHERE}{rest}") } else { format!("{top}{MARK}{rest}") })
     }
 
     pub async fn stored(&self, files: &Files, given: String) -> Result<String> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::task::spawn_blocking;
 
@@ -59,9 +59,12 @@ impl Spill {
 
     pub async fn add(&mut self, layer: &Layer) -> Result<()> {
         let patches = layer.patches_in(&(0..u64::MAX));
-        // A file that is written afresh gets a new spill, which has lost nothing.
-        if matches!(patches.first(), Some((0, Patch::Zeros(u64::MAX)))) && !self.has_data.is_empty() {
-            *self = Self::new().await?;
+        // A file that is written afresh gets a new spill, which has lost nothing. If none can be made, the old one serves on.
+        if matches!(patches.first(), Some((0, Patch::Zeros(u64::MAX))))
+            && !self.has_data.is_empty()
+            && let Ok(new) = Self::new().await
+        {
+            *self = new;
         }
         let local = self.local.clone();
         for (offset, patch) in &patches {
@@ -87,7 +90,13 @@ impl Spill {
         .await
     }
 
-    pub async fn patches_in(&self, range: &Range<u64>) -> Result<Vec<(u64, Patch)>> {
+    /// A spill that has lost a write refuses every read, so it reads only where `newer` patches leave something showing.
+    pub async fn patches_beneath(&self, newer: &[(u64, Patch)], range: &Range<u64>) -> Result<Vec<(u64, Patch)>> {
+        let showing = covered_by(newer).gaps(range).reduce(|first, last| first.start..last.end);
+        if let Some(showing) = showing { self.patches_in(&showing).await } else { Ok(Vec::new()) }
+    }
+
+    async fn patches_in(&self, range: &Range<u64>) -> Result<Vec<(u64, Patch)>> {
         let cut =
             |(part, &has_data): (&Range<u64>, _)| (part.start.max(range.start)..part.end.min(range.end), has_data);
         let (local, parts) = (self.local.clone(), Vec::from_iter(self.has_data.overlapping(range).map(cut)));
@@ -102,6 +111,10 @@ impl Spill {
         };
         on_local_disk(move || parts.into_iter().map(read).collect()).await
     }
+}
+
+pub fn covered_by(patches: &[(u64, Patch)]) -> RangeSet<u64> {
+    patches.iter().map(|(offset, patch)| *offset..offset + patch.len()).collect()
 }
 
 async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
@@ -136,6 +149,7 @@ mod tests {
         layer.truncate(0);
         layer.write(0, "anew".into());
         layer.close_tail();
+        assert!(spill.patches_beneath(&layer.patches_in(&(0..4)), &(0..4)).await.unwrap().is_empty());
         spill.add(&layer).await.unwrap();
         assert!(matches!(&spill.patches_in(&(0..4)).await.unwrap()[..], [(0, Patch::Data(data))] if data == "anew"));
     }

@@ -88,8 +88,8 @@ pub struct State {
     pub has_new_pages: bool,
     /// While the door moves it on: the size that it is to have.
     pub shifting_to: Option<u64>,
-    /// Whether that move has given it a size short of that.
-    pub is_half_grown: bool,
+    /// Whether the door has begun to give the kernel that size.
+    pub is_being_resized: bool,
     /// How often it has moved on to a version of another size.
     pub resizings: u64,
     /// Until when it keeps a lease that another wants.
@@ -157,7 +157,7 @@ impl State {
             moves: 0,
             has_new_pages: false,
             shifting_to: None,
-            is_half_grown: false,
+            is_being_resized: false,
             resizings: 0,
             busy_until: Instant::now(),
             files: Vec::new(),
@@ -223,7 +223,7 @@ impl State {
         (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
         (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
-        (self.own_successor, self.sound_size, self.is_half_grown) = (self.version, None, false);
+        (self.own_successor, self.sound_size, self.is_being_resized) = (self.version, None, false);
         (self.is_broken_off, self.has_new_pages) = (false, true);
         self.moves += 1;
         self.lineage.clear();
@@ -233,7 +233,8 @@ impl State {
     pub fn shift_size(&mut self, size: u64) -> bool {
         let is_moving = self.shifting_to == Some(self.settled_size) && !self.has_layers();
         if is_moving {
-            (self.stat.size, self.is_half_grown) = (size, size < self.settled_size);
+            // A program may have been told the full size already, and a shorter one would have its reads padded with zeros.
+            (self.stat.size, self.is_being_resized) = (size.max(self.stat.size.min(self.settled_size)), true);
         }
         is_moving
     }

@@ -37,7 +37,7 @@ impl KernelRequests {
             return Ok((Duration::ZERO, bare_folder(ino, 0o555)));
         } else if is_past(ino.0) {
             let node = self.tree.snapshots.node(ino)?;
-            return Ok((Duration::ZERO, self.owner_ids.attributes(node.shown_number(), &node.stat)));
+            return Ok((Duration::ZERO, self.file_attr(node.shown_number(), &node.stat)));
         }
         let node = self.tree.node(ino)?;
         if node.kind == Kind::Dir {

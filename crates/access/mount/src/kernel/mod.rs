@@ -100,16 +100,20 @@ impl KernelRequests {
         Stat { links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
     }
 
+    fn file_attr(&self, number: INodeNo, stat: &Stat) -> FileAttr {
+        FileAttr { size: self.tree.site_links.size(stat), ..self.owner_ids.attributes(number, stat) }
+    }
+
     fn entry(&self, node: &Node) -> KernelEntry {
         let is_kept = node.kind == Kind::Dir && !self.tree.nodes.lock().is_restless(node);
         let name_time = if is_kept { self.folder_name_time } else { Duration::ZERO };
-        let attributes = self.owner_ids.attributes(node.number, &self.kernels_stat(node));
+        let attributes = self.file_attr(node.number, &self.kernels_stat(node));
         KernelEntry { stat_time: Duration::ZERO, name_time, attributes }
     }
 
     fn attributes(&self, stat: &Stat) -> (Duration, FileAttr) {
         // Programs take this for the inode's number, which must be the same by each of its nodes.
-        (Duration::ZERO, self.owner_ids.attributes(usual_number(stat.inode), stat))
+        (Duration::ZERO, self.file_attr(usual_number(stat.inode), stat))
     }
 
     /// If a result is stale, the kernel follows the caller's path again.

@@ -47,6 +47,10 @@ impl KernelRequests {
             }
             found => self.answer(request, found)?,
         };
+        if node.kind == Kind::Symlink {
+            let target = node.state.lock().stat.target.clone();
+            self.tree.site_links.prepare_for(&tenant.files, target).await;
+        }
         if node.kind.is_special() && matches!(self.tree.tenants, Tenants::All(_)) {
             node = self.answer(request, self.tree.guard_special(&tenant, &link, node, request.thread).await)?;
         }
@@ -68,8 +72,9 @@ impl KernelRequests {
     async fn look_up_past(&self, request: &Call, parent: INodeNo, name: &OsStr) -> Result<KernelEntry> {
         let (tenant, name) = (self.caller(request).await?, Name::new(parent, name)?.name);
         let (number, stat) = self.tree.snapshots.look_up(&tenant, parent, &name).await?;
+        self.tree.site_links.prepare_for(&tenant.files, stat.target.clone()).await;
         let name_time = if stat.kind == Kind::Dir { self.folder_name_time } else { Duration::ZERO };
-        Ok(KernelEntry { stat_time: Duration::ZERO, name_time, attributes: self.owner_ids.attributes(number, &stat) })
+        Ok(KernelEntry { stat_time: Duration::ZERO, name_time, attributes: self.file_attr(number, &stat) })
     }
 
     pub async fn readlink(&self, request: &Call, ino: INodeNo) -> Result<PathBuf> {

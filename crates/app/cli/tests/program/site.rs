@@ -53,6 +53,17 @@ fn such_a_link_does_not_lead_out_of_a_mounted_transaction_and_its_copy_is_the_sa
 }
 
 #[test]
+fn such_a_link_has_the_size_of_the_text_that_a_mount_shows() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::new();
+    cluster.sh("pactfs ln -s /pactfs/file /link");
+    cluster
+        .sh("pactfs run --mount -- sh -ec 'cd $PACTFS_MOUNT; test $(stat -c %s link) = $(readlink -n link | wc -c)'");
+}
+
+#[test]
 fn a_link_that_climbs_above_the_site_path_never_leads_to_another_file() {
     let cluster = Cluster::new();
     cluster.put("/d/file", b"inside\n");

@@ -202,6 +202,26 @@ fn a_reader_keeps_its_version_when_the_one_who_opened_it_first_leaves_a_group() 
 }
 
 #[test]
+fn and_so_it_does_after_the_file_has_grown() {
+    check(
+        r#"
+        printf old | pactfs put - /f; pactfs chmod 644 /f
+        python "if True:
+            import subprocess, time
+            def opened(name):
+                os.seteuid(pwd.getpwnam(name).pw_uid); file = os.open('mount/f', os.O_RDONLY); os.seteuid(0); return file
+            sh = lambda script: subprocess.run(['sh', '-ec', script], env={**os.environ, 'PATH': '$PATH'}, check=True)
+            first, second = opened('daemon'), opened('bin')
+            sh('printf er | pactfs write --append /f')
+            while os.lseek(first, 0, os.SEEK_END) < 5: time.sleep(0.01)
+            sh('printf new | pactfs put - /f; pactfs user set daemon --group other')
+            opened('daemon')
+            assert os.read(second, 9) == b'older'
+        ""#,
+    );
+}
+
+#[test]
 fn a_passed_descriptor_gives_its_bytes_and_nothing_more() {
     check(
         r#"

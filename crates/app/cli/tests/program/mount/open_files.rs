@@ -270,3 +270,28 @@ fn a_writer_whose_file_is_put_in_place_by_a_link_outlasts_many_other_links() {
         printf kept >&3");
     assert_eq!(cluster.cat("/final"), b"kept");
 }
+
+#[test]
+fn a_removed_file_can_be_written_afresh_though_the_mounts_tmpdir_has_gone() {
+    let Some(cluster) = cluster(&[]) else { return };
+    cluster.sh("mkdir tmp; head -c 150M /dev/urandom > data");
+    let _mounted =
+        Mounted::by(&cluster, "m", cluster.command(["mount", "m"]).env("TMPDIR", cluster.scratch().join("tmp")));
+    let rewrite = "dd if=data of=/dev/fd/3 bs=1M conv=fsync status=none; cmp data /dev/fd/3";
+    cluster.sh(&format!("exec 3<> m/scratch; rm m/scratch; {rewrite}; rmdir tmp; {rewrite}"));
+}
+
+/// The kernel reads as much around each page fault as it reads ahead.
+#[test]
+fn a_lookup_in_a_mapped_table_brings_in_at_most_a_quarter_of_a_megabyte() {
+    let program = r#"
+        import ctypes
+        sh("head -c 16M /dev/urandom | pactfs put - /table")
+        table = mmap.mmap(os.open("here/table", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+        table[8 << 20]
+        pages, start = ctypes.create_string_buffer(len(table) // mmap.PAGESIZE), ctypes.c_char.from_buffer(table)
+        assert ctypes.CDLL(None).mincore(ctypes.byref(start), ctypes.c_size_t(len(table)), pages) == 0
+        print(0 < sum(page & 1 for page in pages.raw) * mmap.PAGESIZE <= 256 << 10)"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True\n");
+}
