@@ -28,6 +28,10 @@ impl LongListing {
         self.pages.push((before, self.spool.keep(page)));
     }
 
+    pub fn has(&self, index: usize) -> bool {
+        index < self.entries
+    }
+
     /// The page with the entry at `index`, or else the last, after the number of entries before it.
     pub fn page_at(&self, index: usize) -> Result<(usize, Arc<Vec<Entry>>)> {
         match self.pages[..self.pages.partition_point(|&(before, _)| before <= index)].last() {

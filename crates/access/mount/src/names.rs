@@ -1,4 +1,4 @@
-//! Names: looking them up, listing, making, moving and removing them. Each is one request at most.
+//! Names: looking them up, making, moving and removing them. Each is one request at most.
 //!
 //! Nothing here reads a folder's listing unless a program does. That is why transactions that make different files in
 //! one folder do not conflict: a folder's stat holds nothing that they change, but for its time.
@@ -7,13 +7,12 @@ use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
 use pactfs_client::{Answered, Files};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Rights, Stat, Step};
+use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Rights, Stat, Step};
 use pactfs_types::{FsPath, InodeId};
 
 use crate::attributes::now_ns;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
-use crate::long_listing::LongListing;
 use crate::nodes::{Link, Node, join};
 use crate::paths::lock_paths;
 use crate::state::bare_stat;
@@ -292,23 +291,6 @@ impl Tree {
             }
         }
         Ok(target)
-    }
-
-    /// A whole folder, at one snapshot.
-    pub async fn list(&self, tenant: &Tenant, folder: &Node) -> Result<LongListing> {
-        let detail = Detail::Names;
-        let list = |path: &FsPath| vec![Op::List { path: path.clone(), after: None, limit: PAGE_MAX, detail }];
-        match self.ask(tenant, folder, list).await?.pop() {
-            Some(Answer::Listing(page)) if !page.more => Ok(LongListing::of(page.entries)),
-            _ => {
-                let files = tenant.files.consistent().await?;
-                let (_paths, path) = (lock_paths(&[folder], &[]).await, folder.path()?);
-                files.run(expect_folder(folder)?).await.map_err(FuseError::of_known_file)?;
-                let mut listing = LongListing::default();
-                let listed = files.list_in_pages(&path, "", detail, |page| listing.push(page)).await;
-                listed.map(|()| listing).map_err(FuseError::of_known_file)
-            }
-        }
     }
 
     pub async fn remove(self: &Arc<Self>, tenant: &Tenant, link: &Link, what: Removal) -> Result<()> {
