@@ -108,7 +108,7 @@ pub struct Options {
     pub stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
-    /// The most memory for the small files that mounts open.
+    /// The most memory for the small files that mounts open. The pieces of larger files that batch scripts share have as much again.
     pub small_files_bytes_max: u32,
     /// How much more of a transaction's log travels with each request of a replay.
     pub replay_bytes_max: usize,

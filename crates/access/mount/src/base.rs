@@ -10,7 +10,7 @@ use pactfs_types::FsPath;
 use pactfs_types::op::{Answer, Stat, Step, held_version_path};
 
 use crate::fault::{FuseError, Result};
-use crate::read_ahead::ReadSource;
+use crate::read_ahead::{ReadSource, cut_to};
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
 use crate::tree::Tree;
@@ -19,6 +19,8 @@ pub struct Base {
     pub tenant: Arc<Tenant>,
     /// A transaction needs none, since its snapshot keeps the version. Nor does a new file, which has no bytes to keep.
     pin: Option<Arc<FilePin>>,
+    /// All the bytes of a small file, with which it needs no pin either.
+    pub whole: Option<Bytes>,
     pub path: FsPath,
     pub stat: Stat,
     /// Whether its pin is of a later version, which only has more bytes.
@@ -29,16 +31,35 @@ pub struct Base {
 
 impl Base {
     fn new(tenant: &Arc<Tenant>, pin: Option<Arc<FilePin>>, path: FsPath, stat: Stat) -> Self {
-        Self { tenant: tenant.clone(), pin, path, stat, is_behind_pin: false, is_rewritten: AtomicBool::new(false) }
+        Self {
+            tenant: tenant.clone(),
+            pin,
+            whole: None,
+            path,
+            stat,
+            is_behind_pin: false,
+            is_rewritten: AtomicBool::new(false),
+        }
     }
 
     pub fn pinned(tenant: &Arc<Tenant>, PinnedVersion { pin, handle, stat }: PinnedVersion) -> Self {
         Self::new(tenant, Some(Arc::new(pin)), handle, stat)
     }
 
+    pub fn in_memory(grip: &Grip, stat: Stat, whole: Bytes) -> Self {
+        Self { whole: Some(whole), ..Self::new(&grip.tenant, None, grip.path.clone(), stat) }
+    }
+
+    /// It keeps what `other` has in memory, if that is the same version.
+    pub fn with_bytes_of(self, other: &Self) -> Self {
+        let is_same = self.stat.file_version() == other.stat.file_version();
+        Self { whole: other.whole.clone().filter(|_| is_same), ..self }
+    }
+
     /// The same version, by another of its tenant's handles.
     pub fn by_handle(&self, path: FsPath) -> Self {
-        Self { is_behind_pin: self.is_behind_pin, ..Self::new(&self.tenant, self.pin.clone(), path, self.stat.clone()) }
+        let same = Self::new(&self.tenant, self.pin.clone(), path, self.stat.clone());
+        Self { is_behind_pin: self.is_behind_pin, whole: self.whole.clone(), ..same }
     }
 
     /// Whether it was the newest version when we last heard, and we will be told when the file next changes.
@@ -73,9 +94,14 @@ impl ReadSource for Base {
     }
 
     async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
-        match &self.pin {
-            Some(pin) => pin.read(&self.path, range.start..range.end.min(self.stat.size)).await,
-            None => self.tenant.files.read_range(&self.path, range.start, range.end - range.start).await,
+        let files = &self.tenant.files;
+        match (&self.whole, &self.pin) {
+            (Some(whole), _) => Ok(cut_to(whole, &range)),
+            (None, Some(pin)) if self.tenant.shares_pieces => {
+                files.read_shared(&self.stat, range, |piece| pin.read(&self.path, piece)).await
+            }
+            (None, Some(pin)) => pin.read(&self.path, range.start..range.end.min(self.stat.size)).await,
+            (None, None) => files.read_range(&self.path, range.start, range.end - range.start).await,
         }
     }
 }

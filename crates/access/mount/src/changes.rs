@@ -75,7 +75,11 @@ impl Tree {
         };
         let is_open = opener.is_some();
         let (tenant, asked_at) = (if let Some(opener) = opener { opener } else { caller.await? }, self.tick());
-        match self.ask(&tenant, node, |path| vec![stat_op(path)]).await.and_then(last_stat) {
+        let newest = match if is_open { self.stat_from_memory(&tenant, node).await? } else { None } {
+            Some(stat) => Ok(stat),
+            None => self.ask(&tenant, node, |path| vec![stat_op(path)]).await.and_then(last_stat),
+        };
+        match newest {
             Ok(stat) => {
                 if let Some(following) = self.learn_and_follow(node, &stat, asked_at) {
                     _ = tokio::time::timeout(DOOR_TIME_MAX, following).await;

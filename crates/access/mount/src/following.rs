@@ -156,7 +156,7 @@ impl Tree {
             Ok(newest) => {
                 state.learn(&newest.stat, asked_at);
                 if state.is_version_of(&newest.stat) {
-                    (state.base, state.spill) = (Some(Arc::new(newest)), None);
+                    (state.base, state.spill) = (Some(Arc::new(newest.with_bytes_of(base))), None);
                 } else if state.may_follow(&newest.stat) {
                     let (tree, node, grip) = (self.clone(), node.clone(), grip.clone());
                     tokio::spawn(async move { tree.follow(&node, &grip, Some(newest)).await });

@@ -9,12 +9,12 @@ use anyhow::Result;
 use fuser::{Config, Session, SessionACL};
 use tokio::runtime::Handle;
 
-use crate::Scope;
 use crate::dispatch::Dispatch;
 use crate::door::Door;
 use crate::kernel::KernelRequests;
 use crate::session::Served;
 use crate::tree::Tree;
+use crate::{Caching, Scope};
 
 /// It is served until it has been both dropped and unmounted. Dropping it may lose the writes that were not yet committed.
 pub struct HostedMount {
@@ -32,10 +32,14 @@ impl HostedMount {
         let (path, top) = (format!("/proc/self/fd/{}", top.as_raw_fd()), Arc::new(top));
         let door = Door::new(path.clone().into()).through(Arc::downgrade(&top));
         let _top = TopFolder(Some(top), Handle::current());
+        let caching = Caching { shared_pieces: true, ..Caching::default() };
         let (tree, known_device) =
-            (Arc::new(Tree::new(scope, door, true).await.map_err(io::Error::other)?), Arc::new(OnceLock::new()));
+            (Arc::new(Tree::new(scope, door, caching).await.map_err(io::Error::other)?), Arc::new(OnceLock::new()));
         tree.site_links.is_also_at_site.store(true, Ordering::Relaxed);
-        let kernel = Dispatch::new(KernelRequests::new(tree.clone(), true).hosted_for(account), known_device.clone());
+        let kernel = Dispatch::new(
+            KernelRequests::new(tree.clone(), caching.folder_names).hosted_for(account),
+            known_device.clone(),
+        );
         // The kernel's first request is waiting already, so this does not block.
         let session = Session::from_fd(kernel, device, SessionACL::All, Config::default())?;
         Ok(Self { served: Served::start(tree, session, &known_device, path.as_ref())?, _top })

@@ -11,7 +11,7 @@
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
-//! | `opening`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
+//! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `leases`, `tenure`, `recall_polls`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
 //! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
@@ -34,6 +34,7 @@ mod door;
 mod fault;
 mod fences;
 mod following;
+mod from_memory;
 mod groups;
 mod holding;
 mod hosted;
@@ -88,18 +89,20 @@ pub use crate::log_copies::LogCopy;
 pub use crate::logs::LOG_FLAGS;
 pub use crate::session::Mount;
 
-/// What an everyday mount may remember of names and stats.
+/// What an everyday mount may remember.
 #[derive(Clone, Copy)]
 pub struct Caching {
     /// Whether it answers from folders that it holds under leases.
     pub leases: bool,
     /// Whether the kernel may keep a folder's name for a moment.
     pub folder_names: bool,
+    /// Whether it keeps what it has read lately of larger files, for the other mounts of this process.
+    pub shared_pieces: bool,
 }
 
 impl Default for Caching {
     fn default() -> Self {
-        Self { leases: true, folder_names: true }
+        Self { leases: true, folder_names: true, shared_pieces: false }
     }
 }
 

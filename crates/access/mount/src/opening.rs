@@ -184,6 +184,12 @@ impl Tree {
         pins: bool,
         retry: Option<&Option<Reservation>>,
     ) -> Result<(Grip, Base)> {
+        if !access.write
+            && retry.is_none()
+            && let Some(opened) = self.open_from_memory(tenant, node).await?
+        {
+            return Ok(opened);
+        }
         let asked_at = self.tick();
         let newest = if pins && !self.is_transaction {
             self.open_newest_pinned(tenant, node, access).await
@@ -219,6 +225,10 @@ impl Tree {
                 let answers = files.run(step).await.map_err(FuseError::of_known_file)?;
                 let grip = self.grip_from(tenant, node.inode, &answers)?;
                 Ok((grip.clone(), self.unpinned_base(&grip, last_stat(answers)?)))
+            }
+            // Only our memory may have that version by now, and its tenant has been let read it.
+            (None, Some(own)) if own.whole.is_some() && !own.is_pinned() && !access.write => {
+                Ok((Grip { tenant: tenant.clone(), path: own.path.clone() }, own.by_handle(own.path.clone())))
             }
             (None, Some(own)) => {
                 let answers = own.run(self.open_step(&own.path, access)).await.map_err(FuseError::of_known_file)?;

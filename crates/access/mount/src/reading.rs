@@ -105,6 +105,9 @@ impl Tree {
         if base.tenant.number != file.grip.tenant.number {
             self.tenants.check_not_revoked(&file.grip.tenant).await?;
         }
+        if base.whole.is_some() {
+            return Ok(vec![base.read(range).await?]);
+        }
         let spare = self.spare_base(file, &base).await;
         let fetched = {
             let (read, read_ahead) = &mut *file.read_ahead.lock();

@@ -62,7 +62,7 @@ impl Mount {
         }
         let folder = check_folder(folder).and_then(|()| Ok(folder.canonicalize()?))?;
         let (tree, device) =
-            (Arc::new(Tree::new(scope, Door::new(folder.clone()), caching.leases).await?), Arc::new(OnceLock::new()));
+            (Arc::new(Tree::new(scope, Door::new(folder.clone()), caching).await?), Arc::new(OnceLock::new()));
         let kernel = Dispatch::new(KernelRequests::new(tree.clone(), caching.folder_names), device.clone());
         let (mut session, janitor) = tokio::task::block_in_place(|| mount(kernel, &folder, config))?;
         let unmounter = session.unmount_callable();

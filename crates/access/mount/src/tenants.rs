@@ -13,8 +13,8 @@ use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Scope;
 use crate::fault::{FuseError, Result};
+use crate::{Caching, Scope};
 
 /// An account can be removed and its number given to somebody else. Asking at every call could mean a trip to LDAP.
 const ACCOUNT_TIME: Duration = Duration::from_secs(1);
@@ -25,6 +25,8 @@ pub struct Tenant {
     pub files: Files,
     /// A transaction has none.
     pub client: Option<Client>,
+    /// Whether what it reads of larger files is kept for this process's other mounts.
+    pub shares_pieces: bool,
 }
 
 /// A tenant's way to an open file, whatever becomes of its names and its mode: a handle, or in a transaction a held path.
@@ -60,9 +62,9 @@ pub struct AllUsers {
 }
 
 impl Tenants {
-    /// With `leases`, their stats and listings come from the machine's cache where they can.
-    pub fn new(scope: Scope, leases: bool) -> Self {
-        let one = |files, client| Self::One(Arc::new(Tenant { number: 0, files, client }));
+    pub fn new(scope: Scope, Caching { leases, shared_pieces, .. }: Caching) -> Self {
+        let one =
+            |files, client| Self::One(Arc::new(Tenant { number: 0, files, client, shares_pieces: shared_pieces }));
         match scope {
             Scope::Everyday(client) => one(files_of(&client, leases), Some(client)),
             Scope::Transaction(files) => one(files, None),
@@ -164,8 +166,12 @@ impl AllUsers {
         let client = self.client.acting_as_beside(&name, first.as_ref().unwrap_or(&self.client));
         client.layout().await?;
         let mut admitted = self.admitted.lock();
-        let tenant =
-            Arc::new(Tenant { number: admitted.len(), files: files_of(&client, self.leases), client: Some(client) });
+        let tenant = Arc::new(Tenant {
+            number: admitted.len(),
+            files: files_of(&client, self.leases),
+            client: Some(client),
+            shares_pieces: false,
+        });
         admitted.push((name, tenant.clone()));
         Ok(tenant)
     }

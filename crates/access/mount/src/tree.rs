@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use crate::Scope;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
@@ -34,6 +33,7 @@ use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::{Asked, Threads};
 use crate::trouble::Trouble;
+use crate::{Caching, Scope};
 
 pub struct Tree {
     pub tenants: Tenants,
@@ -72,7 +72,7 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub async fn new(scope: Scope, door: Door, leases: bool) -> pactfs_types::Result<Self> {
+    pub async fn new(scope: Scope, door: Door, caching: Caching) -> pactfs_types::Result<Self> {
         let (root, timeout) = match &scope {
             Scope::Everyday(client) => (client.stat(&FsPath::root()).await?, client.timeout()),
             Scope::Transaction(files) => (files.stat(&FsPath::root()).await?, Options::default().timeout),
@@ -87,7 +87,7 @@ impl Tree {
         Ok(Self {
             usual_group: user.map(|user| user.primary_group().to_owned()),
             is_transaction: matches!(scope, Scope::Transaction(_)),
-            tenants: Tenants::new(scope, leases),
+            tenants: Tenants::new(scope, caching),
             timeout,
             nodes: Mutex::new(Nodes::new(root)),
             open_files: Mutex::default(),

@@ -1,7 +1,9 @@
 //! A [`Files`] that answers from its machine's [cache of folders and small files](crate::data::folders). It is for mounts.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pactfs_types::op::Stat;
 use pactfs_types::{FsPath, InodeId, Result};
 
@@ -9,6 +11,7 @@ use super::backend::{Autocommit, Backend};
 use super::files::Files;
 use crate::data::folders::holder::FolderCache;
 use crate::data::folders::opening::CachedFile;
+use crate::data::folders::small_files::Version;
 use crate::data::folders::view::FolderView;
 
 impl Files {
@@ -35,6 +38,16 @@ impl Files {
     pub async fn open_cached(&self, path: &FsPath) -> Result<Option<CachedFile>> {
         let Some((it, folders)) = self.folders() else { return Ok(None) };
         folders.open(path).await.map_err(|error| it.login.met(error))
+    }
+
+    /// Reads `range` of a committed version that the caller has open. It calls `fetch` only for the parts that nobody on this
+    /// machine has read lately, or is reading now.
+    pub async fn read_shared<F>(&self, of: &Stat, range: Range<u64>, fetch: impl Fn(Range<u64>) -> F) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        let Backend::Autocommit(it) = &self.0 else { return fetch(range).await };
+        it.login.plane.pieces.read(Version::of(of), range.start..range.end.min(of.size), fetch).await
     }
 
     /// What has this name, and whether the user may read it, if the cache can tell. The inner error says that nothing has.

@@ -12,6 +12,7 @@ use super::codec::Codec;
 use super::congestion::CongestionWindow;
 use super::crowds::Crowds;
 use super::folders::holder::FolderCache;
+use super::folders::pieces::Pieces;
 use super::folders::small_files::SmallFiles;
 use super::gathering::StreamBudget;
 use super::runs::Runs;
@@ -31,6 +32,7 @@ pub struct DataPlane {
     pub cache: Cache,
     pub leased_folders: Arc<FolderCache>,
     pub small_files: SmallFiles,
+    pub pieces: Pieces,
     pub runs: Runs,
     pub crowds: Arc<Crowds>,
     pub side_reader: SideReader,
@@ -51,6 +53,7 @@ impl DataPlane {
             cache: Cache::new(host.clone(), options.cache_bytes_max),
             leased_folders: FolderCache::new(cluster.clone()),
             small_files: SmallFiles::new(options.small_files_bytes_max),
+            pieces: Pieces::new(options.small_files_bytes_max.into()),
             runs: Runs::default(),
             stranded: StrandedReads::default(),
             crowds: Crowds::new(cluster.clone()),

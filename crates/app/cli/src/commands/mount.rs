@@ -59,7 +59,7 @@ impl MountArgs {
             let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
             let scope = if self.all_users { Scope::AllUsers } else { Scope::Everyday };
             let folder_names = !self.strict_paths && self.max_age != Some(Duration::ZERO);
-            let caching = Caching { leases: !self.no_leases, folder_names };
+            let caching = Caching { leases: !self.no_leases, folder_names, ..Caching::default() };
             let mut mount = start(scope(client.clone()), &self.dir, caching).await?;
             output::note(format_args!("mounted on {}", self.dir.display()));
             tokio::select! {

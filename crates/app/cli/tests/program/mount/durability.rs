@@ -171,7 +171,9 @@ fn an_outage_costs_a_writer_nothing_and_its_readers_only_that_time() {
         until(lambda: attempt(os.pread, unread, 3, 0) == b"old")
         until(lambda: attempt(os.fsync, writer) is attempt(os.fsync, appender) is None)"#;
     for role in [Role::Namenode, Role::Datanode] {
-        ["/f", "/log", "/unread"].into_iter().for_each(|file| cluster.put(file, b"old"));
+        ["/f", "/log"].into_iter().for_each(|file| cluster.put(file, b"old"));
+        // A smaller file could be read whole as it is opened.
+        cluster.put("/unread", &b"old".repeat(2 << 20));
         let nodes = cluster.ps().into_iter().filter(|node| node.role == role);
         let nodes = Vec::from_iter(nodes.map(|node| node.pid.unwrap().to_string())).join(" ");
         assert_eq!(cluster.sh(&format!("{} {nodes}", python(&cluster, program))), "EIO EIO EIO\nb'new'\n");

@@ -1,7 +1,11 @@
 //! Leases on folders: a mount answers from memory, misses no commit, and a machine fetches each thing once.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use pactfs_client::{Client, Options};
 use pactfs_cluster::ClusterShape;
+use pactfs_types::Role;
 use pactfs_types::figures::CallKind;
 use rustix::process::Signal;
 
@@ -42,7 +46,7 @@ const MAKE_PACKAGE: &str = r#"
             echo $part $n | tee env/$part/{m$n.py,tests/t$n.py} > env/$part/__pycache__/m$n.pyc
         done
     done
-    pactfs import env /lab/env; cat env/*/*/__pycache__/* | cksum"#;
+    pactfs import env /lab/env > /dev/null; cat env/*/*/__pycache__/* | cksum"#;
 
 /// As Python does, it lists each folder, stats each module, and reads its compiled form.
 const IMPORT: &str = r#"for part in $top/lab/env/*/*; do
@@ -90,6 +94,59 @@ fn a_jobs_tasks_fetch_a_package_from_data_once_and_by_the_folder() {
     let (idle, importing) = (reads("idle", 4, "true"), reads("imports", 4, IMPORT));
     assert_eq!(cluster.sh("pactfs get -r /imports parts; cat parts/part-*"), sum.repeat(4));
     assert!(importing <= idle + 100, "four tasks made {importing} requests, against {idle} with no import");
+}
+
+#[test]
+fn a_workers_scripts_fetch_a_package_once_and_by_the_folder() {
+    let Some((cluster, site)) = one_worker() else { return };
+    let (sum, top) = (cluster.sh(MAKE_PACKAGE), site.path().display());
+    cluster.sh("pactfs slurm-commands bin; pactfs mkdir /logs");
+    let reads = |name: &str, work: &str| {
+        std::fs::write(cluster.scratch().join("script"), format!("#!/bin/sh\ntop={top}; {work}\n")).unwrap();
+        reads_during(&cluster, &format!("bin/sbatch --wait -D {top}/logs -o {name} script"))
+    };
+    let [_, idle] = ["warm", "idle"].map(|name| reads(name, "echo 1"));
+    let [first, next] = ["first", "next"].map(|name| reads(name, IMPORT).saturating_sub(idle));
+    assert_eq!(cluster.sh("pactfs cat /logs/first /logs/next"), sum.repeat(2));
+    assert!(first <= 100 && next <= 10, "the first import made {first} requests, and the next {next}");
+}
+
+#[test]
+fn a_workers_scripts_fetch_a_large_file_once() {
+    let Some((cluster, site)) = one_worker() else { return };
+    let sum = cluster.sh("head -c 16M /dev/urandom > index; pactfs put index /index; cksum < index");
+    let pass = cluster.json("dashboard")["pass"].as_str().unwrap().to_owned();
+    let sent_by = |addr: &str| {
+        let (mut stream, mut page) = (TcpStream::connect(addr).unwrap(), String::new());
+        write!(stream, "GET /metrics HTTP/1.1\r\nauthorization: Bearer {pass}\r\nconnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut page).unwrap();
+        let sent = page.lines().filter(|line| line.starts_with("pactfs_datanode_sent_bytes_total"));
+        sent.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let sent = || cluster.ps().iter().filter(|it| it.role == Role::Datanode).map(|it| sent_by(&it.addr)).sum::<u64>();
+    let (before, top) = (sent(), site.path().display());
+    cluster.sh(&format!("pactfs slurm-commands bin; bin/sbatch -W -a 1-6 -D {top} -o sum%a --wrap 'cksum < index'"));
+    // A slow datanode's reads are asked of another too.
+    assert!((16..=48).contains(&((sent() - before) >> 20)), "{} bytes", sent() - before);
+    assert_eq!(cluster.sh("pactfs cat /sum{1..6}"), sum.repeat(6));
+}
+
+#[test]
+fn a_small_file_that_came_from_memory_is_an_ordinary_open_file() {
+    let program = r#"
+        sh("mkdir there/d; for name in kept grown locked copied; do echo -n old > there/d/$name; done")
+        os.listdir("here/d")
+        kept, grown, locked, copied = [os.open(f"here/d/{it}", os.O_RDONLY) for it in ["kept", "grown", "locked", "copied"]]
+        sh("rm there/d/kept; echo -n er >> there/d/grown; echo -n new | tee there/d/locked > there/d/copied")
+        fcntl.flock(locked, fcntl.LOCK_SH)
+        while os.fstat(grown).st_size < 5:
+            time.sleep(0.01)
+        with open("here/copy", "wb") as copy:
+            os.copy_file_range(copied, copy.fileno(), 3)
+        print(*[os.pread(it, 9, 0).decode() for it in (kept, grown, locked)], open("there/copy").read())
+        print(open(f"/proc/self/fd/{kept}").read(), open(f"/proc/self/fd/{copied}").read())"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "old older new old\nold old\n");
 }
 
 #[test]
