@@ -102,7 +102,7 @@ impl Tree {
     }
 
     async fn read_base(&self, file: &OpenFile, base: Arc<Base>, range: Range<u64>) -> Result<Vec<Bytes>> {
-        if base.tenant.number != file.grip.tenant.number {
+        if base.tenant.number != file.grip.tenant.number || base.whole.is_some() {
             self.tenants.check_not_revoked(&file.grip.tenant).await?;
         }
         if base.whole.is_some() {

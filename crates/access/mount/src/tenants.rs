@@ -92,7 +92,7 @@ impl Tenants {
         }
     }
 
-    /// For a tenant who is about to be served by another's rights, as happens with shared pages.
+    /// For a tenant who is about to be served by another's rights, as happens with shared pages, or from memory.
     pub async fn check_not_revoked(&self, tenant: &Tenant) -> Result<()> {
         let (Self::All(users), Some(client), now) = (self, &tenant.client, Instant::now()) else { return Ok(()) };
         if users.confirmed.lock().get(&tenant.number).is_none_or(|&at| now - at >= ACCOUNT_TIME) {

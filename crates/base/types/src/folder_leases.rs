@@ -63,6 +63,8 @@ pub struct List {
     pub path: FsPath,
     /// A folder with more names is not wanted.
     pub names_max: u32,
+    /// Without its entries' stats, the lease outlasts writes to its files.
+    pub has_stats: bool,
     /// About how many names the folders below it may add. They come level by level.
     pub names_ahead: u32,
 }

@@ -81,7 +81,7 @@ impl Config {
             transaction_memory_bytes: 8 << 30,
             idle_before_eviction: Duration::from_secs(20),
             turn_max: Duration::from_secs(2),
-            lease_after: Duration::from_secs(3),
+            lease_after: Duration::from_secs(1),
             batch_bytes: 1 << 20,
             batches_in_flight_eager: 2,
             batch_changes: 32,

@@ -93,6 +93,19 @@ fn a_holder_that_answers_or_is_idle_costs_a_commit_no_term() {
     });
 }
 
+/// As the folder in which a thousand scripts keep their logs, and which each lists.
+#[test]
+fn a_folder_that_was_recalled_is_listed_again_without_stats_and_so_outlasts_writes() {
+    play_adjusted(2, calm, |world| async move {
+        let ((_process, files), writer) = (holder(&world, Role::User).await, world.client(Role::User));
+        writer.truncate(&path("/d/f"), 1).await.unwrap();
+        files.list(&path("/d"), Detail::Names).await.unwrap();
+        writer.truncate(&path("/d/f"), 2).await.unwrap();
+        assert_eq!(time_of(&world, files.list(&path("/d"), Detail::Names)).await, Duration::ZERO);
+        assert_eq!(files.stat(&path("/d/f")).await.unwrap().size, 2);
+    });
+}
+
 #[test]
 fn a_failover_waits_for_a_term_only_if_one_may_be_running() {
     play_adjusted(3, calm, |world| async move {

@@ -67,7 +67,7 @@ pub enum ServeCommand {
         /// The memory for open transactions. Beyond it they wait for one another [default: a quarter of the machine's]
         #[arg(long, value_name = "SIZE", env = "PACTFS_TRANSACTION_MEMORY", value_parser = units::parse_size)]
         transaction_memory: Option<u64>,
-        /// Mounts may cache a folder or a stat once it has not changed for this long. The next change waits for them [default: 3s]
+        /// Mounts may cache a folder or a stat once it has not changed for this long. The next change waits for them [default: 1s]
         #[arg(long, value_name = "TIME", env = "PACTFS_LEASE_AFTER", value_parser = units::parse_duration_or_seconds)]
         lease_after: Option<std::time::Duration>,
         #[command(flatten)]

@@ -12,7 +12,7 @@ use pactfs_types::delegation::Delegation;
 use pactfs_types::folder_leases::{
     FETCHED_FILES_MAX, Fetch, HolderId, List, ListedFolder, LocatedFile, Request, Response, Source,
 };
-use pactfs_types::op::{Answer, Kind, Op, PAGE_MAX, Stat};
+use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::ticket::Bearer;
 use pactfs_types::{Error, Format, FsPath, Identity, User, check_name};
@@ -113,7 +113,7 @@ impl Coordinator {
         self: &Arc<Self>,
         peer: &Identity,
         applicant: Applicant<'_>,
-        List { as_user, source, path, names_max, names_ahead }: List,
+        List { as_user, source, path, names_max, has_stats, names_ahead }: List,
     ) -> Result<Vec<ListedFolder>, Refusal> {
         let (holder, at) = match &source {
             Source::Leased(holder) => (Some(*holder), None),
@@ -124,7 +124,8 @@ impl Coordinator {
         // Times only say what is worth leasing. A wrong clock costs speed.
         let (now_ns, quiet_ns) = (self.host.wall_clock().as_nanos() as i64, self.config.lease_after.as_nanos());
         let is_quiet = |stat: &Stat| holder.is_none() || u128::from(stat.ctime_ns.abs_diff(now_ns)) >= quiet_ns;
-        let listed = list_tree(&mut transaction, path, names_max, names_ahead, is_quiet);
+        let detail = if has_stats { Detail::Stats } else { Detail::Names };
+        let listed = list_tree(&mut transaction, path, names_max, names_ahead, detail, is_quiet);
         drop(_permit);
         // The snapshot stays whole in our store only for as long as we are not deposed.
         if self.leadership.is_deposed() {
@@ -258,6 +259,7 @@ fn list_tree(
     top: FsPath,
     names_max: u32,
     names_ahead: u32,
+    detail: Detail,
     is_quiet: impl Fn(&Stat) -> bool,
 ) -> Vec<(ListedFolder, Coverage)> {
     let (mut listed, mut queue) = (Vec::new(), VecDeque::from([top.without_final_slash()]));
@@ -266,7 +268,7 @@ fn list_tree(
     while let Some(path) = queue.pop_front().filter(|_| limit > 0) {
         // Following its path costs about as much as listing that many names, and finding it too large as much as a quarter of them.
         let mut cost = path.names().count() as u32 + 1;
-        match transaction.list_for_cache(&path, limit, &is_quiet) {
+        match transaction.list_for_cache(&path, limit, detail, &is_quiet) {
             Some((folder, coverage)) => {
                 let below = folder.entries.iter().filter(|it| it.entry.kind == Kind::Dir && it.may_read);
                 queue.extend(below.filter_map(|it| path.join(&it.entry.name).ok()));

@@ -110,6 +110,7 @@ impl Transaction {
         &mut self,
         path: &FsPath,
         names_max: u32,
+        detail: Detail,
         is_quiet: impl Fn(&Stat) -> bool,
     ) -> Option<(ListedFolder, Coverage)> {
         // A walk skips the folders on its trail, whose rows it takes to be in the read set already.
@@ -127,7 +128,7 @@ impl Transaction {
         if view.rows(DirEntry::after(stat.inode, None)).nth(names_max as usize).is_some() {
             return None;
         }
-        let Listing { entries, more: false } = self.list(path, None, names_max, Detail::Stats).ok()? else {
+        let Listing { entries, more: false } = self.list(path, None, names_max, detail).ok()? else {
             return None;
         };
 

@@ -233,7 +233,7 @@ impl Tenure {
 
     fn drop_lease(&mut self, lease: LeaseId) {
         for (user, path) in self.leased.remove(&lease).into_iter().flatten() {
-            self.names_of(&user).remove(&path);
+            self.names_of(&user).recall(&path);
         }
         if self.listings_in_flight > 0 {
             self.overtaking.insert(lease);

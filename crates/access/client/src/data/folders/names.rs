@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
-use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_types::folder_leases::{LeaseId, ListedEntry, ListedFolder, is_public};
@@ -12,9 +11,9 @@ use pactfs_types::{Error, FsPath, InodeId};
 use super::credit::Credit;
 use super::flight::Flight;
 
-/// After a folder was refused, or came without some stats, it is not asked for again for this long. That doubles each time.
-const PAUSE_MIN: Duration = Duration::from_secs(1);
-const PAUSE_MAX: Duration = Duration::from_secs(32);
+/// After a folder was refused, or came without some stats, it takes so many more misses to ask again. That doubles each time.
+const BACKOFF_MIN: usize = 4;
+const BACKOFF_MAX: usize = 32;
 /// Listing this many names costs the coordinator about as much as one request.
 const NAMES_PER_REQUEST: usize = 32;
 /// A folder takes about as much memory as so many names.
@@ -53,8 +52,9 @@ pub struct Wish {
     misses: usize,
     /// Listing it is worth so many misses, by its size when it was last listed.
     cost: usize,
-    not_before: Instant,
-    pause: Duration,
+    backoff: usize,
+    /// Whether it has been refused or recalled. It is then listed without stats, until those are missed too.
+    pub was_busy: bool,
 }
 
 /// Why an operation has no answer here.
@@ -100,7 +100,17 @@ impl Names {
         replaced
     }
 
-    pub fn remove(&mut self, path: &str) -> Option<LeaseId> {
+    /// Its lease has been recalled.
+    pub fn recall(&mut self, path: &str) {
+        self.remove(path);
+        self.wishes.entry(path.to_owned()).or_default().was_busy = true;
+    }
+
+    pub fn has(&self, path: &FsPath) -> bool {
+        self.folders.contains_key(path.as_str())
+    }
+
+    fn remove(&mut self, path: &str) -> Option<LeaseId> {
         let removed = self.folders.remove(path)?;
         self.weight -= removed.weight();
         removed.listed.lease
@@ -137,22 +147,22 @@ impl Names {
     ///
     /// A folder is listed once asking by name has cost as much as that would. One of unknown size is listed at its second miss,
     /// or at its first if a program lists it or has come from the folder above.
-    pub fn wish(&mut self, path: &FsPath, is_listing: bool, now: Instant) -> Option<&mut Wish> {
+    pub fn wish(&mut self, path: &FsPath, is_listing: bool) -> Option<&mut Wish> {
         let is_entered = path.parent().is_some_and(|above| self.folders.contains_key(above.as_str()));
         let wish = self.wishes.entry(path.as_str().to_owned()).or_default();
         wish.listing.take_if(|listing| listing.has_landed());
         wish.misses += 1;
-        let is_due = is_listing || wish.misses > wish.cost + usize::from(!is_entered);
-        (wish.listing.is_some() || (is_due && now >= wish.not_before)).then_some(wish)
+        let cost = if is_listing { 0 } else { wish.cost + usize::from(!is_entered) };
+        (wish.listing.is_some() || wish.misses > cost + wish.backoff).then_some(wish)
     }
 
     /// The folder has been asked for, whatever came of that.
-    pub fn note_asked(&mut self, path: &FsPath, now: Instant) {
+    pub fn note_asked(&mut self, path: &FsPath) {
         let entries = self.folders.get(path.as_str()).map(|folder| &folder.listed.entries);
         let wish = self.wishes.entry(path.as_str().to_owned()).or_default();
         let is_whole = entries.is_some_and(|entries| entries.iter().all(|it| it.entry.stat.is_some()));
-        wish.pause = if is_whole { Duration::ZERO } else { (wish.pause * 2).clamp(PAUSE_MIN, PAUSE_MAX) };
-        (wish.misses, wish.not_before) = (0, now + wish.pause);
+        wish.backoff = if is_whole { 0 } else { (wish.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX) };
+        (wish.misses, wish.was_busy) = (0, wish.was_busy || entries.is_none());
         wish.cost = entries.map_or(wish.cost, |entries| entries.len() / NAMES_PER_REQUEST);
     }
 

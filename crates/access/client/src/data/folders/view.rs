@@ -92,7 +92,8 @@ impl FolderView {
         let names = state.tenure.names_of(&self.user);
         // Those below it are held already if it has been recalled alone.
         let names_ahead = if names.has_below(&path) { 0 } else { names.names_ahead.left() as u32 };
-        let wish = names.wish(&path, is_listing, host.now()).filter(|_| !is_refused)?;
+        let is_held = names.has(&path);
+        let wish = names.wish(&path, is_listing).filter(|_| !is_refused)?;
         if let Some(listing) = &wish.listing {
             return Some(listing.clone());
         }
@@ -102,7 +103,8 @@ impl FolderView {
             (None, None) => return Some(self.cache.renew(state)),
         };
         let names_max = if is_listing { PAGE_MAX } else { UNASKED_NAMES_MAX };
-        let request = List { as_user: self.delegation.clone(), source, path, names_max, names_ahead };
+        let has_stats = is_held || !wish.was_busy;
+        let request = List { as_user: self.delegation.clone(), source, path, names_max, has_stats, names_ahead };
         let listing = wish.listing.insert(Flight::start(host, self.clone().list(holder, request))).clone();
         state.tenure.listings_in_flight += 1;
         Some(listing)
@@ -125,7 +127,7 @@ impl FolderView {
         state.tenure.add(&self.user, folders);
         let names = state.tenure.names_of(&self.user);
         names.names_ahead.spend(ahead);
-        names.note_asked(&path, self.cache.cluster.host.now());
+        names.note_asked(&path);
         outcome
     }
 }
