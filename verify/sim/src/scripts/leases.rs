@@ -45,8 +45,8 @@ async fn time_of<T>(world: &World, work: impl Future<Output = pactfs_types::Resu
 #[test]
 fn a_busy_machine_sends_under_three_requests_a_second_and_an_idle_one_none() {
     play_adjusted(2, calm, |world| async move {
-        // Only a node's calls are counted.
-        let ((_process, files), admin) = (holder(&world, Role::Scheduler).await, world.client(Role::Admin));
+        // Only a worker's calls are counted by kind.
+        let ((_process, files), admin) = (holder(&world, Role::Worker).await, world.client(Role::Admin));
         let calls = async || admin.status().await.unwrap().job_calls.as_coordinator;
         let before = calls().await;
         for _ in 0..2000 {

@@ -323,7 +323,8 @@ impl TrackedSnapshot {
         };
         let may_read = match located {
             Err(error) if error.kind.ends_transaction() => return Err(error),
-            located => located.is_ok(),
+            // That step follows a link.
+            located => located.is_ok() && stat.kind == Kind::File,
         };
         Ok(Ok(Shown { stat, pin: pin.to_owned(), may_read, is_logged: true }))
     }
