@@ -122,7 +122,8 @@ impl Transaction {
             let inode = self.read_folder(folder).ok()?;
             way.push(self.describe(folder, inode, Fields::All, &mut Census::default()).ok()?);
         }
-        let stat = way.pop().filter(&is_quiet)?;
+        // A cache says which names a folder lacks, and listing mere names does not ask for the right to that.
+        let stat = way.pop().filter(|it| is_quiet(it) && self.may_use(it, SEARCH))?;
         let snapshot = self.snapshot.clone();
         let view = snapshot.view();
         if view.rows(DirEntry::after(stat.inode, None)).nth(names_max as usize).is_some() {
