@@ -15,9 +15,17 @@ The machine was busy, so only counts are given.
 | 0.7.0 | 1,606 | 3,819 | 3,854 |
 | names from the cache; for `data`, small files too | 133 | 1,371 | 1,308 |
 | scripts open small files from memory | | 520 | 310 |
-| open files are no longer polled, and take one request to open | | FIRST | NEXT |
+| open files are no longer polled, and take one request to open | | 381 | 263 |
+| a folder is leased after one quiet second, not three | 148 | 336 | 213 |
+| the same, if the script's working folder is not one that has just changed | | 174 | 53 |
+
+In the last row, a script that imports pandas from the local disk makes 37. So the import itself costs about 140 requests, and then about 15.
+
+**What is left is the working folder.** Python stats it for each module that it imports, 230 times here, and the script's log has just been made there. A folder that has changed in the last second is not leased, since each further
+change would recall it from every machine. So a script asks for that one stat until a second after the last script has begun. The logs go on growing, so a folder that was busy is listed without stats, and that lease outlasts writes.
 
 Through `data`, 78 requests brought the 486 files that were fetched, and names took 0.4 MB as before. Eight scripts that read one file of 64 MiB took 64 MiB from the datanodes, and had taken 512.
+The first name of a huge folder comes in 37 ms, and had taken 354: a listing is now given page by page.
 
 ## What it costs
 
@@ -57,3 +65,6 @@ difference is within the noise there. It needs a quiet machine.
 The first version was stale in 8 of the simulator's first 700 seeds, and passed every test on real mounts. A transaction keeps a *trail* of the last path that it followed, and skips those folders, since their rows are in its read
 set already. Listing a tree emptied the read set for each folder, and kept the trail. So the leases of folders that were fetched ahead did not cover the way to them, and outlived a move or a `chmod` above. With the trail emptied too, 1,500
 seeds passed, with 1.8 million answers from memory.
+
+Two more faults were found before they were released. A listing without stats needs no right to search its folder, so the cache said "no such file" where the answer is "denied": the simulator failed in 12 of 27 seeds. And in `data`, a
+link to a readable file passed for such a file, so its node was shared among views, with the target of the first. A test of the site path found that.
