@@ -211,7 +211,7 @@ class Executor(RemoteExecutor):
     def conclude_published(self, info: SubmittedJobInfo) -> None:
         """The rule has run to its end, and its changes or else its logs have committed."""
         name = info.external_jobid
-        # A lock makes a mount with --max-age forget the listings that it made before the commit.
+        # A lock makes a mount of 0.7 with --max-age forget the listings that it made before the commit.
         with contextlib.suppress(FileNotFoundError), (self.folder / f"{name}.json").open() as description:
             fcntl.flock(description, fcntl.LOCK_SH)
         result = json.loads((self.folder / name / "part-00000").read_text())

@@ -10,7 +10,7 @@ import java.nio.channels.FileChannel;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cache invalidation around a commit, which goes past the mount. One with {@code --max-age} forgets its listings when
+ * Cache invalidation around a commit, which goes past the mount. One of 0.7 with {@code --max-age} forgets its listings when
  * any file is locked, so closing this takes a lock. The file is made beforehand, while a failure still changes nothing.
  */
 final class MountRefresh implements AutoCloseable {
