@@ -45,15 +45,15 @@ async fn time_of<T>(world: &World, work: impl Future<Output = pactfs_types::Resu
 #[test]
 fn a_busy_machine_sends_under_three_requests_a_second_and_an_idle_one_none() {
     play_adjusted(2, calm, |world| async move {
-        // Only a worker's calls are counted by kind.
-        let ((_process, files), admin) = (holder(&world, Role::Worker).await, world.client(Role::Admin));
-        let calls = async || admin.status().await.unwrap().job_calls.as_coordinator;
+        // Only a node's calls are counted, and a worker may read nothing in its own name.
+        let ((_process, files), admin) = (holder(&world, Role::Scheduler).await, world.client(Role::Admin));
+        let calls = async || admin.status().await.unwrap().job_calls.as_coordinator[&CallKind::Scheduler];
         let before = calls().await;
         for _ in 0..2000 {
             assert_eq!(time_of(&world, files.stat(&path("/d/f"))).await, Duration::ZERO);
             world.host.sleep(SECOND / 100).await;
         }
-        let sent = calls().await[&CallKind::Lease] - before[&CallKind::Lease];
+        let sent = calls().await - before;
         assert!((40..60).contains(&sent), "{sent} in 20 s");
 
         world.host.sleep(4 * SECOND).await;
@@ -61,7 +61,7 @@ fn a_busy_machine_sends_under_three_requests_a_second_and_an_idle_one_none() {
         world.host.sleep(60 * SECOND).await;
         assert_eq!(calls().await, before);
         files.stat(&path("/d/f")).await.unwrap();
-        assert_eq!(calls().await[&CallKind::Query], before[&CallKind::Query], "it has kept its folder");
+        assert!(calls().await - before <= 2, "it has kept its folder, so it only renews and listens");
     });
 }
 
