@@ -32,3 +32,4 @@ Half of the simulator's schedulers send routes to only one worker.
 A busy attempt got a duplicate after three times its expected time. On a machine of half the speed it never did, and a duplicate that late would not have won.
 So the scheduler now keeps a moving average of how late each worker's attempts are. In a free slot, an attempt on a slow worker gets its duplicate at once, if that is expected
 to end sooner by half a second and by half of a task's time. That takes a worker of about half the speed, or less.
+With one of 16 workers at 0.36 of the speed, a job of three waves of 1 s takes under 4.5 s on the scripted board, and took 5.65.
