@@ -33,6 +33,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [commit-queue](commit-queue.md) | Why did commits queue on 256 machines, with the coordinator a third busy? |
 | [side-reads](side-reads.md) | Can another member say where a transaction's bytes are, and does that help? |
 | [task-cost](task-cost.md) | What does a task cost the one coordinator, and how was that cut? |
+| [fewer-messages](fewer-messages.md) | How does a task call the coordinator once, and an idle node stay nearly silent? |
 | [overload](overload.md) | Why did throughput sag at 16 times the load? |
 | [admission](admission.md) | How is overload kept from feeding itself, and who goes first? |
 
