@@ -46,6 +46,20 @@ The machine was busy, and the new figures are of the development build. Each is 
 | another user's removed 100 MiB, on the disks 10 s later, while one file is open | 301 MiB | none |
 | requests to open a large file, read its start and close it, besides the lookup | 2, and a transaction | 1, and a share of a batch |
 
+One client then held a million pins, of 1,000 files, through the library. The coordinator grew by 230 MiB. When it was killed, the first commit took 48 ms, and restoring the pins took 10 s,
+during which nothing was pruned. Every file still read right after it had been removed. A million descriptors on real mounts have not been tried.
+
+## Does the simulator see mistakes?
+
+We planted four, one at a time, and ran 80 seeds of `--open-files`.
+
+| mistake | seeds that failed |
+|---|---|
+| Pruning ignores file pins | 50 |
+| A renewal does not wait for the pins to be restored | 9 |
+| A new watch misses a change that came just before it | 3 |
+| A release does not sweep what its pin has kept | 33 |
+
 ## What is left
 
 - A file below `/.snapshots` still holds a transaction, since its reader's rights are checked anew at each read. A second try of a lookup holds one for a moment.

@@ -32,7 +32,7 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// Applies to a user's sessions too.
     pub user_transactions_max: usize,
-    /// The most file pins of one user. Each takes about 200 bytes.
+    /// The most file pins of one user. Each takes about 250 bytes.
     pub user_open_files_max: usize,
     /// About the most memory that all open transactions may hold: what they wrote and read, and their last answers.
     pub transaction_memory_bytes: usize,
