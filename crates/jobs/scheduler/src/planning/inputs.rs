@@ -38,11 +38,13 @@ pub(crate) struct InputNode {
     is_linked: bool,
     /// Whether the walk followed a link to come to it.
     is_beyond_link: bool,
+    /// The number of the last entry of `input` that has this path. It is that entry's walk which `is_beyond_link` tells of.
+    last_input: u32,
 }
 
 impl From<Stat> for InputNode {
     fn from(Stat { inode, size, changed, kind, .. }: Stat) -> Self {
-        Self { inode, size, changed, kind, is_linked: false, is_beyond_link: false }
+        Self { inode, size, changed, kind, is_linked: false, is_beyond_link: false, last_input: 0 }
     }
 }
 
@@ -122,7 +124,10 @@ impl Gathering {
                 if it.node.kind == Kind::File && !takes_skipped && it.path.name() == Some(SKIPPED) {
                     self.skipped.add(format_args!("{}", it.path));
                 } else if it.node.kind == Kind::File {
-                    self.found.insert(it.path, it.node);
+                    // The order of the walk must not decide which path to a file is kept, since that numbers the tasks.
+                    let node = InputNode { last_input: it.input as u32, ..it.node };
+                    let kept = self.found.entry(it.path).or_insert(node);
+                    *kept = std::cmp::max_by_key(*kept, node, |node| node.last_input);
                     has_matched[it.input] = true;
                 } else if visits.enter(&it)? {
                     unlisted.push(it.path.clone(), it.way());

@@ -145,6 +145,18 @@ fn a_folder_leaves_out_hidden_names_and_further_paths_to_a_file_and_says_so() {
     assert_eq!(rig.run("matched", "/in/run/.*", stages), "/in/run/.a.part\na\n");
 }
 
+/// Finished tasks are known by number, so every release must choose the same one of a file's paths.
+#[test]
+fn the_last_entry_that_reaches_a_path_decides_whether_that_is_through_a_link() {
+    let rig = Rig::new(1, 2);
+    rig.put("/in/middle", "m\n");
+    rig.put("/in/real/sub/f", "f\n");
+    rig.sh("pactfs ln -s real /in/link");
+    let stages = "map.command = 'echo $PACTFS_INPUT'";
+    assert_eq!(rig.run("last", "/in', '/in/link/sub", stages), "/in/link/sub/f\n/in/middle\n");
+    assert_eq!(rig.run("first", "/in/link/sub', '/in", stages), "/in/middle\n/in/real/sub/f\n");
+}
+
 #[test]
 fn bgzf_with_no_last_block_needs_a_key_in_the_spec() {
     let rig = Rig::new(1, 1);
