@@ -8,9 +8,9 @@ use std::alloc::Layout;
 use std::convert::Infallible;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 use crate::large::HUGE_PAGE_BYTES;
@@ -28,7 +28,7 @@ const RELEASE_GAP: Duration = Duration::from_secs(5);
 
 /// Null until somebody has undertaken to release its pages.
 static START: AtomicPtr<u8> = AtomicPtr::new(null_mut());
-/// Nothing is allocated under this lock.
+/// Nothing is allocated under this lock. It is not `parking_lot`'s, which allocates while it holds the queues that its own locks need.
 static MAP: Mutex<[Chunk; CHUNKS]> = Mutex::new([Chunk { held: 0, recent: 0, resident: 0 }; CHUNKS]);
 
 #[derive(Clone, Copy)]
@@ -38,6 +38,10 @@ struct Chunk {
     recent: Units,
     /// Those that have been held since their page was released.
     resident: Units,
+}
+
+fn map() -> MutexGuard<'static, [Chunk; CHUNKS]> {
+    MAP.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Opens the pool, and keeps releasing its unused pages. Call it once, and keep it running.
@@ -65,7 +69,7 @@ fn open() {
 fn release() -> usize {
     let (start, mut released) = (START.load(Ordering::Acquire), 0);
     for number in 0..CHUNKS {
-        let chunk = &mut MAP.lock()[number];
+        let chunk = &mut map()[number];
         for first in (0..Units::BITS as usize).step_by(UNITS_PER_PAGE) {
             let page = run(first, UNITS_PER_PAGE);
             if chunk.resident & page != 0 && chunk.recent & page == 0 {
@@ -103,7 +107,7 @@ pub fn take(layout: Layout) -> Option<*mut u8> {
 
 fn take_units(count: usize) -> Option<*mut u8> {
     let start = Some(START.load(Ordering::Acquire)).filter(|start| !start.is_null())?;
-    MAP.lock().iter_mut().enumerate().find_map(|(number, chunk)| {
+    map().iter_mut().enumerate().find_map(|(number, chunk)| {
         let first = first_run(!chunk.held, count)?;
         [&mut chunk.held, &mut chunk.recent, &mut chunk.resident].into_iter().for_each(|it| *it |= run(first, count));
         Some(start.wrapping_add(number * CHUNK_BYTES + first * UNIT_BYTES))
@@ -139,7 +143,7 @@ pub fn wants(bytes: usize) -> bool {
 #[inline]
 pub unsafe fn give_back(object: *mut u8, bytes: usize) -> bool {
     let Some(offset) = offset_of(object, bytes) else { return false };
-    MAP.lock()[offset / CHUNK_BYTES].held &= !run(offset % CHUNK_BYTES / UNIT_BYTES, bytes.div_ceil(UNIT_BYTES));
+    map()[offset / CHUNK_BYTES].held &= !run(offset % CHUNK_BYTES / UNIT_BYTES, bytes.div_ceil(UNIT_BYTES));
     true
 }
 
@@ -160,6 +164,10 @@ fn first_run(mut starts: Units, count: usize) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::{Arc, RwLock, mpsc};
+    use std::thread;
+
     use super::*;
 
     #[test]
@@ -206,5 +214,31 @@ mod tests {
         buffers.resize(10, vec![1; 4 << 20]);
         drop(buffers);
         assert!(release() + release() >= 16);
+    }
+
+    /// As the 342nd thread first parks, `parking_lot` allocates a table of 128 KiB, while it holds the locks of all its queues.
+    #[test]
+    fn hundreds_of_threads_can_park_while_another_holds_the_map() {
+        static IS_OVER: AtomicBool = AtomicBool::new(false);
+        open();
+        thread::spawn(|| {
+            while !IS_OVER.load(Ordering::Relaxed) {
+                thread::sleep(Duration::from_micros(50));
+                let _held = map();
+                thread::sleep(Duration::from_millis(2));
+            }
+        });
+        let ((parked, have_parked), stay) = (mpsc::channel(), Arc::new(RwLock::new(())));
+        let _all_stay = stay.write().unwrap();
+        for (parked, stay) in vec![(parked, stay.clone()); 700] {
+            thread::spawn(move || {
+                parking_lot::Condvar::new().wait_for(&mut parking_lot::Mutex::new(()).lock(), Duration::ZERO);
+                parked.send(()).unwrap();
+                drop(stay.read());
+            });
+        }
+        let all_have_parked = (0..700).all(|_| have_parked.recv_timeout(Duration::from_secs(60)).is_ok());
+        IS_OVER.store(true, Ordering::Relaxed);
+        assert!(all_have_parked);
     }
 }
