@@ -177,6 +177,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [speed-review](speed-review.md) | What did a second reader find in the work on speed and scale, and are its fault tests as strict? |
 | [edges-review](edges-review.md) | What did a second reader find in the mount, the benchmarks and Python? |
 | [last-review](last-review.md) | What did a second reader find in the last changes, and are their fault tests as strict? |
+| [losses-0.8.0](reviews/losses-0.8.0.md) | Do 0.8.0's cheaper attempts, its rule for "up to date", whole imports and backups behind a proxy hold? |
 | [hostile-and-careless-users](reviews/hostile-and-careless-users.md) | What could a hostile user and a careless one still do, once jobs had `data`, `outputs` and `resume`? |
 | [security-fixes](reviews/security-fixes.md) | Do the fixes for hostile users hold, and what else could a request cost? |
 | [jobs-as-a-new-user](reviews/jobs-as-a-new-user.md) | Does each sentence about jobs hold for a new user, and which test did each known bug leave? |

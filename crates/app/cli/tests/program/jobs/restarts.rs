@@ -146,6 +146,19 @@ fn an_attempt_whose_old_executor_is_killed_is_run_again() {
     check_says(&rig.sh("pactfs job logs job"), &["lost its executor"]);
 }
 
+#[test]
+fn an_attempt_whose_executor_is_killed_before_its_worker_is_back_is_run_again() {
+    let rig = Rig::new(1, 1);
+    let task = hold_task(&rig, "job");
+    let executor = rig.node("worker1").unwrap().executors[0];
+    stop(&rig, "worker1", "TERM");
+    rig.arm("job");
+    rig.sh(&format!("kill -KILL {executor}"));
+    rig.restart("worker1");
+    eventually("another took its place", || !task.exists() && !rig.local.join("job").exists());
+    finish(&rig, "job", 2);
+}
+
 /// A task was once taken for the killer of three such workers, and its job failed.
 #[test]
 fn workers_that_are_stopped_for_good_end_their_attempts_and_no_task_is_blamed() {
