@@ -9,7 +9,7 @@ pub enum Look {
     At(FsPath, Aspect),
     /// At the snapshot of this name, or at the list of all.
     Snapshot(Option<String>),
-    /// At what today's permissions allow at a path in the snapshot of this name. Only records of format 7 have it.
+    /// At what today's permissions allow at a path in the snapshot of this name. Since format 7, and only its records have it.
     SnapshotRights(String, FsPath),
 }
 
