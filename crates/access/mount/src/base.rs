@@ -97,7 +97,7 @@ impl ReadSource for Base {
         let files = &self.tenant.files;
         match (&self.whole, &self.pin) {
             (Some(whole), _) => Ok(cut_to(whole, &range)),
-            (None, Some(pin)) if self.tenant.shares_pieces => {
+            (None, Some(pin)) if self.tenant.shares_pieces && pin.is_logged() => {
                 files.read_shared(&self.stat, range, |piece| pin.read(&self.path, piece)).await
             }
             (None, Some(pin)) => pin.read(&self.path, range.start..range.end.min(self.stat.size)).await,

@@ -39,6 +39,7 @@ pub struct FilePin {
     locations: Locations,
     /// Whether the coordinator's last answer had a hole, of which no other member could have told.
     is_sparse: AtomicBool,
+    is_logged: AtomicBool,
 }
 
 /// What [`Files::open_pinned`] and [`Files::pin_newest`] give.
@@ -111,13 +112,15 @@ async fn pin_in(
     };
     let take = |slot: PinSlot, OpenedFile { pin: claim, handle, stat, located }| {
         slot.fill(claim.clone(), reign);
-        let mut locations = Locations::new(MISSES_BEFORE_LOCATING);
+        let (mut locations, mut is_logged) = (Locations::new(MISSES_BEFORE_LOCATING), false);
         if let Some(Answer::Located(located)) = located.and_then(|answers| answers.ok()?.pop()) {
             login.plane.side_reader.keep_ticket_of(asked_at, &located);
             locations.begin_with(handle.clone(), asked_at, located);
+            is_logged = true;
         }
+        let (is_sparse, is_logged) = (false.into(), is_logged.into());
         let pin =
-            FilePin { login: login.clone(), claim, slot, session: session.clone(), locations, is_sparse: false.into() };
+            FilePin { login: login.clone(), claim, slot, session: session.clone(), locations, is_sparse, is_logged };
         PinnedVersion { pin, handle, stat }
     };
     Ok(slots.into_iter().zip(opened).map(|(slot, opened)| opened.map(|opened| take(slot, opened))).collect())
@@ -129,6 +132,11 @@ impl FilePin {
         self.slot.is_watching()
     }
 
+    /// Whether a namenode has let it read, and so has put that into the audit log. Until then it may use no shared bytes.
+    pub fn is_logged(&self) -> bool {
+        self.is_logged.load(Ordering::Relaxed)
+    }
+
     /// Whether its session has ended. This asks the coordinator.
     pub async fn is_lost(&self) -> bool {
         self.session.has_expired().await
@@ -136,6 +144,11 @@ impl FilePin {
 
     /// The bytes of `range`, cut short at the end of the version. `handle` is any of the file's that may read.
     pub async fn read(&self, handle: &FsPath, range: Range<u64>) -> Result<Bytes> {
+        let read = self.fetch(handle, range).await;
+        read.inspect(|bytes| _ = self.is_logged.fetch_or(!bytes.is_empty(), Ordering::Relaxed))
+    }
+
+    async fn fetch(&self, handle: &FsPath, range: Range<u64>) -> Result<Bytes> {
         let length = range.end.saturating_sub(range.start);
         let mut rest = FileRange { path: handle.clone(), offset: range.start, length };
         if let Some(located) = self.locate_cheaply(&rest).await? {
