@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::FsPath;
 use crate::delegation::Delegation;
 use crate::op::{Entry, Located, Stat};
+use crate::{FsPath, User};
 
 /// A failover waits out one term, and must still end within two seconds.
 pub const TERM: Duration = Duration::from_millis(750);
@@ -69,12 +69,12 @@ pub struct List {
     pub names_ahead: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     /// The filesystem as it is now, under leases for this holder.
     Leased(HolderId),
-    /// A job's snapshot. That never changes, and so needs no lease.
-    Snapshot(String),
+    /// A job's snapshot. That never changes, and so needs no lease. The answer is `Ended` if the user's rights are not these.
+    Snapshot { name: String, rights: User },
 }
 
 /// A folder that the user may list and search.

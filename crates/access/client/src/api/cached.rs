@@ -9,7 +9,7 @@ use pactfs_types::{FsPath, InodeId, Result};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
-use crate::data::folders::holder::FolderCache;
+use crate::data::folders::holder::{CachedSnapshot, FolderCache};
 use crate::data::folders::opening::CachedFile;
 use crate::data::folders::small_files::Version;
 use crate::data::folders::view::FolderView;
@@ -29,7 +29,10 @@ impl Files {
     #[must_use]
     pub fn cached_at(&self, snapshot: &str) -> Self {
         match self.at(snapshot).0 {
-            Backend::Autocommit(it) => it.through(FolderCache::new(it.login.cluster.clone())),
+            Backend::Autocommit(it) => {
+                let snapshot = CachedSnapshot { name: snapshot.to_owned(), as_user: it.login.delegation.clone() };
+                it.through(FolderCache::new(it.login.cluster.clone(), Some(snapshot)))
+            }
             joined => Self(joined),
         }
     }
@@ -83,7 +86,7 @@ impl Files {
 
 impl Autocommit {
     fn through(&self, cache: Arc<FolderCache>) -> Files {
-        let view = FolderView::new(cache, self.login.plane.clone(), self.login.delegation.clone(), self.at.clone());
+        let view = FolderView::new(cache, self.login.plane.clone(), self.login.delegation.clone());
         Files(Backend::Autocommit(Self { folders: Some(view), ..self.clone() }))
     }
 }

@@ -51,7 +51,7 @@ impl DataPlane {
             small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
-            leased_folders: FolderCache::new(cluster.clone()),
+            leased_folders: FolderCache::new(cluster.clone(), None),
             small_files: SmallFiles::new(options.small_files_bytes_max),
             pieces: Pieces::new(options.small_files_bytes_max.into()),
             runs: Runs::default(),

@@ -76,7 +76,7 @@ impl Coordinator {
                 Ok(Response::Ended)
             }
             Request::List(List { source: Source::Leased(holder), .. }) if !is_served(holder) => Ok(Response::Ended),
-            Request::List(request) => self.list_folders(peer, applicant, request).await.map(Response::Folders),
+            Request::List(request) => self.list_folders(peer, applicant, request).await,
             Request::Fetch(request) => self.locate_files(peer, applicant, request).await.map(Response::Files),
         }
     }
@@ -114,13 +114,16 @@ impl Coordinator {
         peer: &Identity,
         applicant: Applicant<'_>,
         List { as_user, source, path, names_max, has_stats, names_ahead }: List,
-    ) -> Result<Vec<ListedFolder>, Refusal> {
+    ) -> Result<Response, Refusal> {
         let (holder, at) = match &source {
             Source::Leased(holder) => (Some(*holder), None),
-            Source::Snapshot(name) => (None, Some(name.as_str())),
+            Source::Snapshot { name, .. } => (None, Some(name.as_str())),
         };
         let Reading { mut transaction, pin, _permit } =
             self.begin_reading(peer, applicant, as_user.as_ref(), at).await?;
+        if matches!(&source, Source::Snapshot { rights, .. } if rights != transaction.user()) {
+            return Ok(Response::Ended);
+        }
         // Times only say what is worth leasing. A wrong clock costs speed.
         let (now_ns, quiet_ns) = (self.host.wall_clock().as_nanos() as i64, self.config.lease_after.as_nanos());
         let is_quiet = |stat: &Stat| holder.is_none() || u128::from(stat.ctime_ns.abs_diff(now_ns)) >= quiet_ns;
@@ -131,10 +134,10 @@ impl Coordinator {
         if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
-        match holder {
-            Some(holder) => self.lease(holder, (peer, as_user, transaction.user().clone()), pin, listed).await,
-            None => Ok(listed.into_iter().map(|(folder, _)| folder).collect()),
-        }
+        Ok(Response::Folders(match holder {
+            Some(holder) => self.lease(holder, (peer, as_user, transaction.user().clone()), pin, listed).await?,
+            None => listed.into_iter().map(|(folder, _)| folder).collect(),
+        }))
     }
 
     /// Gives those of the folders that could be leased. `user` has listed them at `pin`.

@@ -16,7 +16,7 @@ mod others_changes;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::Wrapping;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use pactfs_types::format::Since;
@@ -58,6 +58,7 @@ pub struct TrackedSnapshot {
     pinned_at: Position,
     /// The filesystem at `pin`.
     present: Files,
+    first_use: Once,
     /// Oldest first. The present round's number is their count.
     earlier: Arc<[EarlierRound]>,
     folders: Mutex<HashMap<FsPath, Folder>>,
@@ -96,7 +97,8 @@ type Found<T> = Result<Result<T>>;
 impl TrackedSnapshot {
     pub fn new(files: &Files, pin: &str, pinned_at: Position, earlier: Arc<[EarlierRound]>) -> Self {
         let (folders, record) = Default::default();
-        Self { files: files.clone(), pin: pin.to_owned(), pinned_at, present: files.at(pin), earlier, folders, record }
+        let (present, first_use) = (files.at(pin), Once::new());
+        Self { files: files.clone(), pin: pin.to_owned(), pinned_at, present, first_use, earlier, folders, record }
     }
 
     /// Has it read its snapshot through `cached`, which [`Files::cached_at`] has given for that, and which other tasks share.
@@ -105,9 +107,15 @@ impl TrackedSnapshot {
         Self { present: cached, ..self }
     }
 
+    /// Other tasks may have filled the cache with rights that the user has lost before this one began.
+    fn cached(&self) -> &Files {
+        self.first_use.call_once(|| self.present.renew_leases_before_use());
+        &self.present
+    }
+
     /// For a file that [`Self::find`] has shown at `pin`, and that a program opens. Gives all its bytes, if it is small.
     pub async fn open(&self, pin: &str, path: &FsPath, is_logged: bool) -> Result<Option<Bytes>> {
-        let cached = if pin == self.pin { self.present.open_cached(path).await? } else { None };
+        let cached = if pin == self.pin { self.cached().open_cached(path).await? } else { None };
         // The kernel may have its pages from another task, and then no read would reach the cluster.
         if cached.is_none() && !is_logged {
             self.files.at(pin).run(vec![Op::Locate { path: path.clone(), offset: 0, length: 1 }]).await?;
@@ -301,7 +309,7 @@ impl TrackedSnapshot {
     async fn read_at(&self, round: usize, path: &FsPath) -> Found<Shown> {
         let (pin, stat) = (self.pin_of(round), |path| vec![Op::Stat { path, follow: false }]);
         if round == self.present()
-            && let Some(found) = self.present.cached_stat(path).await?
+            && let Some(found) = self.cached().cached_stat(path).await?
         {
             return Ok(found.map(|(stat, may_read)| Shown {
                 may_read: may_read && stat.kind == Kind::File,
@@ -331,7 +339,7 @@ impl TrackedSnapshot {
 
     async fn page(&self, round: usize, path: &FsPath, after: Option<String>) -> Result<Listing> {
         let list = Op::List { path: path.clone(), after, limit: PAGE_NAMES_MAX, detail: Detail::Names };
-        let files = if round == self.present() { self.present.clone() } else { self.files.at(self.pin_of(round)) };
+        let files = if round == self.present() { self.cached().clone() } else { self.files.at(self.pin_of(round)) };
         match files.run(vec![list]).await?.pop() {
             Some(Answer::Listing(page)) => Ok(page),
             _ => Err(missing()),

@@ -2,14 +2,17 @@
 //!
 //! No timer renews it. An answer that finds the term half over starts a renewal, and one that finds it over waits for one. So
 //! an idle machine sends nothing and holds up no commit, and it keeps its folders: the next renewal says which to drop.
+//!
+//! A snapshot's cache has no leases, but its user's groups can change. Its renewal asks what those are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
-use pactfs_types::folder_leases::{HolderId, LeaseId, ListedFolder, Request, Response, TERM};
-use pactfs_types::{Result, coordinator};
+use pactfs_types::delegation::Delegation;
+use pactfs_types::folder_leases::{HolderId, LeaseId, ListedFolder, Request, Response, Source, TERM};
+use pactfs_types::{Result, User, accounts, coordinator};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::flight::Flight;
@@ -19,6 +22,8 @@ use crate::link::errors::unexpected;
 
 /// With the long polls, a busy machine sends 2.9 requests a second.
 const RENEW_AFTER: Duration = Duration::from_millis(400);
+/// How long a snapshot's cache takes its user's groups to be unchanged.
+const RIGHTS_TIME: Duration = Duration::from_secs(3);
 /// How long to leave a coordinator alone that gives no leases.
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 /// About how many names are held, for all users together. Each takes some 300 bytes. Past this, the cache starts afresh.
@@ -32,7 +37,14 @@ pub type UserKey = Arc<[u8]>;
 /// The folders of the present, or those of one snapshot.
 pub struct FolderCache {
     pub(super) cluster: Arc<ClusterLink>,
+    pub(super) snapshot: Option<CachedSnapshot>,
     state: Mutex<CacheState>,
+}
+
+/// A job's snapshot, and whose rights it is seen with.
+pub struct CachedSnapshot {
+    pub name: String,
+    pub as_user: Option<Delegation>,
 }
 
 #[derive(Default)]
@@ -49,7 +61,9 @@ pub(super) struct CacheState {
 /// All that is dropped when the cache starts afresh.
 #[derive(Default)]
 pub(super) struct Tenure {
-    pub holder: Option<HolderId>,
+    holder: Option<HolderId>,
+    /// Those with which a snapshot's folders have all been listed.
+    rights: Option<User>,
     pub users: BTreeMap<UserKey, Names>,
     /// The last renewal that was answered.
     renewal: Option<Renewal>,
@@ -82,8 +96,8 @@ impl Renewal {
 }
 
 impl FolderCache {
-    pub fn new(cluster: Arc<ClusterLink>) -> Arc<Self> {
-        Arc::new(Self { cluster, state: Mutex::default() })
+    pub fn new(cluster: Arc<ClusterLink>, snapshot: Option<CachedSnapshot>) -> Arc<Self> {
+        Arc::new(Self { cluster, snapshot, state: Mutex::default() })
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, CacheState> {
@@ -106,6 +120,10 @@ impl FolderCache {
     /// Whether what has just been read from `state` may be told to a caller who came when so many `renewals` had been started.
     pub(super) fn is_current(self: &Arc<Self>, state: &mut CacheState, renewals: u64) -> bool {
         let Some(renewal) = state.tenure.renewal else { return false };
+        if self.snapshot.is_some() {
+            let is_recent = renewal.number > state.doubted && self.cluster.host.now() - renewal.at < RIGHTS_TIME;
+            return is_recent || renewal.number > renewals;
+        }
         let age = if renewal.number > state.doubted { renewal.age(&self.cluster.host) } else { Duration::MAX };
         // One that was started during the call is as good as a query, however long it took.
         let is_current = age < TERM || renewal.number > renewals;
@@ -130,11 +148,28 @@ impl FolderCache {
         let renewal = Renewal { number, at: host.now(), since_boot: host.boot_clock(), wall_clock: host.wall_clock() };
         let (holder, heard) = (*holder, *heard);
         let renewing = async move {
+            if let Some(snapshot) = &this.snapshot {
+                return this.renew_rights(snapshot, renewal).await;
+            }
             let answer = this.ask(Request::Renew { holder, heard }).await?;
             this.note_renewed(holder, renewal, answer);
             Ok(())
         };
         state.renewing.insert(Flight::start(host, renewing)).clone()
+    }
+
+    async fn renew_rights(&self, snapshot: &CachedSnapshot, renewal: Renewal) -> Result<()> {
+        let request = coordinator::Request::Accounts(accounts::Request::WhoAmI(snapshot.as_user.clone()));
+        let coordinator::Response::Accounts(accounts::Response::User(rights)) = self.cluster.ask(&request).await?
+        else {
+            return Err(unexpected());
+        };
+        let tenure = &mut self.lock().tenure;
+        if tenure.rights.as_ref() != Some(&rights) {
+            *tenure = Tenure { rights: Some(rights), ..Tenure::default() };
+        }
+        tenure.renewal = Some(renewal);
+        Ok(())
     }
 
     fn note_renewed(self: &Arc<Self>, asked_as: Option<HolderId>, renewal: Renewal, answer: Response) {
@@ -205,6 +240,14 @@ impl FolderCache {
 }
 
 impl Tenure {
+    /// What its listings are to be taken from. It has none until a renewal has been answered.
+    pub fn source(&self, snapshot: Option<&CachedSnapshot>) -> Option<Source> {
+        match snapshot {
+            Some(snapshot) => Some(Source::Snapshot { name: snapshot.name.clone(), rights: self.rights.clone()? }),
+            None => self.holder.map(Source::Leased),
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.users.values().map(|names| names.weight() + 1).sum::<usize>() > NAMES_MAX
     }

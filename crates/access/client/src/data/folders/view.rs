@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pactfs_types::delegation::Delegation;
-use pactfs_types::folder_leases::{HolderId, List, Request, Response, Source};
+use pactfs_types::folder_leases::{List, Request, Response};
 use pactfs_types::op::{PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::{FsPath, InodeId, Result, wire};
 
@@ -21,25 +21,17 @@ pub struct FolderView {
     pub cache: Arc<FolderCache>,
     pub(super) plane: Arc<DataPlane>,
     pub(super) delegation: Option<Delegation>,
-    /// The job's snapshot that it shows, if not the present.
-    pub(super) at: Option<String>,
     pub(super) user: UserKey,
 }
 
 impl FolderView {
-    /// All views of one `cache` have the same `at`.
-    pub fn new(
-        cache: Arc<FolderCache>,
-        plane: Arc<DataPlane>,
-        delegation: Option<Delegation>,
-        at: Option<String>,
-    ) -> Arc<Self> {
+    pub fn new(cache: Arc<FolderCache>, plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {
         let user = match &delegation {
             // All of a submitter's jobs and scripts have the same rights.
             Some(Delegation::Job(warrant)) => wire::encode(&(true, &warrant.submitter)),
             other => wire::encode(&(false, other)),
         };
-        Arc::new(Self { cache, plane, delegation, at, user: user[..].into() })
+        Arc::new(Self { cache, plane, delegation, user: user[..].into() })
     }
 
     /// The results of a query, unless only the coordinator can give them.
@@ -65,7 +57,7 @@ impl FolderView {
                 let state = &mut *self.cache.lock();
                 let before = *renewals.get_or_insert(state.renewals);
                 match find(state.tenure.names_of(&self.user)) {
-                    Ok(found) if self.at.is_some() || self.cache.is_current(state, before) => return Ok(Some(found)),
+                    Ok(found) if self.cache.is_current(state, before) => return Ok(Some(found)),
                     Ok(_) => self.cache.renew(state),
                     Err(Miss::Other) => return Ok(None),
                     Err(Miss::Folder { path, is_listing }) => {
@@ -88,7 +80,7 @@ impl FolderView {
         if state.tenure.is_full() {
             self.cache.start_afresh(state);
         }
-        let (holder, is_refused) = (state.tenure.holder, self.cache.is_refused(state));
+        let (source, is_refused) = (state.tenure.source(self.cache.snapshot.as_ref()), self.cache.is_refused(state));
         let names = state.tenure.names_of(&self.user);
         // Those below it are held already if it has been recalled alone.
         let names_ahead = if names.has_below(&path) { 0 } else { names.names_ahead.left() as u32 };
@@ -97,25 +89,21 @@ impl FolderView {
         if let Some(listing) = &wish.listing {
             return Some(listing.clone());
         }
-        let source = match (&self.at, holder) {
-            (Some(snapshot), _) => Source::Snapshot(snapshot.clone()),
-            (None, Some(holder)) => Source::Leased(holder),
-            (None, None) => return Some(self.cache.renew(state)),
-        };
+        let Some(source) = source else { return Some(self.cache.renew(state)) };
         let names_max = if is_listing { PAGE_MAX } else { UNASKED_NAMES_MAX };
         let has_stats = is_held || !wish.was_busy;
         let request = List { as_user: self.delegation.clone(), source, path, names_max, has_stats, names_ahead };
-        let listing = wish.listing.insert(Flight::start(host, self.clone().list(holder, request))).clone();
+        let listing = wish.listing.insert(Flight::start(host, self.clone().list(request))).clone();
         state.tenure.listings_in_flight += 1;
         Some(listing)
     }
 
-    async fn list(self: Arc<Self>, holder: Option<HolderId>, request: List) -> Result<()> {
-        let path = request.path.clone();
+    async fn list(self: Arc<Self>, request: List) -> Result<()> {
+        let (path, source) = (request.path.clone(), request.source.clone());
         let answer = self.cache.ask(Request::List(request)).await;
         let state = &mut *self.cache.lock();
         let (folders, outcome) = match answer {
-            _ if state.tenure.holder != holder => return Ok(()),
+            _ if state.tenure.source(self.cache.snapshot.as_ref()) != Some(source) => return Ok(()),
             Ok(Response::Folders(folders)) => (folders, Ok(())),
             Ok(_) => {
                 self.cache.start_afresh(state);

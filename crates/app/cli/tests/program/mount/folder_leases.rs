@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::{Mounted, cluster, cluster_with, python};
 use crate::audit::audited;
-use crate::support::{Cluster, small};
+use crate::support::{Cluster, eventually, small};
 
 #[test]
 fn a_change_shows_at_once_even_on_a_mount_that_was_stopped_meanwhile() {
@@ -164,6 +164,59 @@ fn only_public_files_are_fetched_unasked_and_the_audit_log_says_so() {
     reads.retain(|line| line.starts_with("read "));
     reads.sort();
     assert_eq!(reads, ["read /tree/closed/a", "read /tree/open/a", "read /tree/open/b prefetched"]);
+}
+
+#[test]
+fn a_scripts_read_is_in_the_audit_log_even_if_another_users_script_has_fetched_the_bytes() {
+    let Some((cluster, site)) = one_worker() else { return };
+    cluster.sh("head -c 5M /dev/urandom | pactfs put - /genome; pactfs chown :lab /genome; pactfs chmod 660 /genome
+        pactfs slurm-commands bin");
+    for (user, redirection) in [("ada", "<"), ("bob", "<>")] {
+        let (key, top) = (cluster.add_user(user, "lab"), site.path().display());
+        let script = format!("-D {top} -o /dev/null --wrap 'cksum {redirection} genome'");
+        cluster.sh(&format!("PACTFS_CLUSTER={} bin/sbatch --wait {script}", key.display()));
+        let lines = audited(&cluster, &format!("--user {user} --path /genome"), &["action"]);
+        assert_eq!(lines.first().map(String::as_str), Some("read"), "{user}");
+    }
+}
+
+/// What a job of ada's prints. She leaves the group that may read `/patients` once a task has made the folder `$here/read`.
+fn printed_across_leaving_a_group(tasks: u32, work: &str) -> Option<String> {
+    let (cluster, _site) = one_worker()?;
+    let spec = format!(
+        "name = 'job'\ninput = ['/list']\noutput = '/out'\nformat = 'each-line'\nduplicates = false\n\
+         [map]\ndata = true\ncommand = '''here={}; cd $PACTFS_DATA; {work}'''",
+        cluster.scratch().display()
+    );
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh(&format!(
+        "pactfs user add ada --group staff --group clinic --out ada.toml; pactfs chmod 777 /
+        mkdir patients; for name in $(seq 0 600); do echo secret > patients/$name; done; pactfs put -r patients /patients
+        pactfs chown :clinic /patients; pactfs chmod 750 /patients; seq {tasks} | pactfs put - /list
+        pactfs --cluster ada.toml job submit job.toml"
+    ));
+    eventually("a task has read a file", || cluster.scratch().join("read").exists());
+    cluster.sh("pactfs user set ada --group staff; touch left; pactfs --cluster ada.toml job wait job");
+    Some(cluster.sh("pactfs get -r /out parts; cat parts/part-*"))
+}
+
+#[test]
+fn a_task_that_starts_after_its_user_has_left_a_group_gets_nothing_of_that_groups_from_data() {
+    let work = "if mkdir $here/first; then ls patients >&2; cat patients/0 >&2; mkdir $here/read; first=yes; fi
+        until test -e $here/left; do sleep 0.1; done
+        test -n \"$first\" || { cat patients/0 || echo refused; ls patients || echo closed; }";
+    let Some(printed) = printed_across_leaving_a_group(2, work) else { return };
+    // The first task may have been run again.
+    assert!([1, 2].map(|tasks| "refused\nclosed\n".repeat(tasks)).contains(&printed), "{printed}");
+}
+
+#[test]
+fn a_task_that_runs_on_soon_loses_that_groups_rights_too() {
+    // It asks for a new name each time, since it remembers those that it has found.
+    let work = "ls patients >&2; mkdir -p $here/read; until test -e $here/left; do sleep 0.1; done
+        for name in $(seq 600); do test -e patients/$name || { echo closed; break; }; sleep 0.1; done";
+    let Some(printed) = printed_across_leaving_a_group(1, work) else { return };
+    assert_eq!(printed, "closed\n");
 }
 
 #[test]
