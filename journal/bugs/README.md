@@ -191,6 +191,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [dangling-link-into-machine-folders-is-published](dangling-link-into-machine-folders-is-published.md) | A job published a link to a machine's file that did not exist |
 | [dangling-link-through-a-machine-link-is-published](dangling-link-through-a-machine-link-is-published.md) | A job publishes a link that dangles behind a link to a machine's folder |
 | [data-beside-a-mount-shows-the-workers-path](data-beside-a-mount-shows-the-workers-path.md) | Beside a mount, links in `data` name the worker's folder (open) |
+| [data-keeps-a-group-that-its-user-has-left](data-keeps-a-group-that-its-user-has-left.md) | `data` kept the rights of a group that its user had left |
 | [datanode-outage-refuses-a-user-with-snapshots](datanode-outage-refuses-a-user-with-snapshots.md) | An outage of the datanodes refused a user on a roomy cluster |
 | [datanode-outage-reruns-task](datanode-outage-reruns-task.md) | An outage of the datanodes throws away a task that reads by a command |
 | [dataset-conflicts-with-its-own-commit](dataset-conflicts-with-its-own-commit.md) | A Parquet dataset conflicted with its own commit |
@@ -895,6 +896,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [service-discards-a-killed-afreshs-draft](service-discards-a-killed-afreshs-draft.md) | The service discards what a killed `--afresh` had sent (open) |
 | [set-coding-stops-at-a-long-path](set-coding-stops-at-a-long-path.md) | `set-coding -r` stopped at a path of over 4,096 bytes |
 | [setup-overwrites-keys](setup-overwrites-keys.md) | Setting up replaced keys that cannot be made again |
+| [shared-pieces-hide-a-read](shared-pieces-hide-a-read.md) | A script's read of a large file could leave no audit line |
 | [shedding-fills-the-namenodes](shedding-fills-the-namenodes.md) | Shedding a snapshot can fill small namenodes to the last byte |
 | [shedding-overrates-rows-with-similar-names](shedding-overrates-rows-with-similar-names.md) | A snapshot was shed for rows that compress to little |
 | [shell-rewrite-shows-an-empty-file](shell-rewrite-shows-an-empty-file.md) | A shell's `>` showed others an empty file |
@@ -1036,6 +1038,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [task-is-blamed-for-a-write-that-its-disk-lost](task-is-blamed-for-a-write-that-its-disk-lost.md) | A task was blamed for a write that its disk lost |
 | [task-leaves-shared-memory](task-leaves-shared-memory.md) | What a task left in `/dev/shm` outlived its job |
 | [task-outlives-its-timeout](task-outlives-its-timeout.md) | A task that kept waking itself and forking was never killed |
+| [task-runs-on-after-leaving-a-group](task-runs-on-after-leaving-a-group.md) | A task runs on after its user has left a group |
 | [task-sees-others-commands](task-sees-others-commands.md) | A task could read other users' commands in `/proc` |
 | [task-takes-another-jobs-parts](task-takes-another-jobs-parts.md) | A job published without a part that another job's task had removed |
 | [task-that-reads-its-own-file-waits-only-30-s](task-that-reads-its-own-file-waits-only-30-s.md) | A task that read back its own file waited only 30 s for its holders |
