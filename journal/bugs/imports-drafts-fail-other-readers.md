@@ -1,11 +1,15 @@
-# An import's drafts fail other users' copies of the tree (open)
+# An import's drafts fail other users' walks of the tree (open)
 
 **Showed.** After an update by `import` was killed, another user's `get -r`, `du` and `export` of that tree were refused at a `.pactfs-draft-` folder. The drafts are there while it runs, too. Nothing is lost, and each file can still be read by its name. 0.7.0 had no such drafts.
 
 **Cause.** So that [an update appears whole](../whole-updates.md), each folder that changes holds a draft of mode 700. Whatever walks the tree meets it.
 
-**Fix.** None yet. Drafts that others may read would be copied as if they were part of the tree. Drafts outside the tree would not inherit each folder's group, copies and quota.
+**Fix.** In part. `get -r`, `export`, `cp --at -r` and `du` pass over drafts by one rule, `is_draft_folder`: a folder of mode 700 with a draft's exact form of name. They name each on stderr, since a user could have made one by hand. `import` and backups leave nothing out.
 
-**Test.** [A script](../../bugs/open/imports-drafts-fail-other-readers), which is expected to fail.
+**Left.** `ls -R`, `cp -r`, `chmod -R`, `chown -R` and tools on a mount, such as `find`, `du` and `rsync`, treat a draft as any private folder. They are refused there for other users, and include it for its owner and for administrators. A `du` that answers from a folder quota's totals counts drafts. A draft whose mode has been changed is an ordinary folder, and is copied.
+
+**Rejected.** Drafts that others may read would be copied as if they were part of the tree. Drafts outside the tree would not inherit each folder's group, copies and quota.
+
+**Test.** `copies_of_a_tree_leave_out_an_imports_drafts_and_say_so`. For what is left, [a script](../../bugs/open/imports-drafts-fail-other-readers) tries `ls -R`, and is expected to fail.
 
 **Found by.** [An independent review](../reviews/losses-0.8.0.md).

@@ -9,7 +9,7 @@ An independent review read these changes, and tried them on local clusters, most
 | A worker could hang for good in its buffer pool. `parking_lot` allocates a larger table of queues while it holds them all. From its 342nd thread that table has 128 KiB, and so comes from the pool, whose lock needed a queue whenever it was contended. | Mended: the pool has the standard library's mutex. Threads that only allocated hung 6 runs of 18. The test, which holds the lock, hung 10 of 10 before and none of 40 after. No real worker was seen to hang. |
 | `an_attempt_whose_old_executor_is_killed_is_run_again` now waits for the successor to enrol. Its checks are the same, but it no longer meets an executor that dies earlier. | That order has a test of its own now. The product was right in it. |
 | [A job stays up to date when a folder's time changes](../bugs/job-misses-a-folders-time.md). | Open, and as in 0.7.0. The manual had said that any attribute counts. |
-| [An import's drafts fail other users' copies of the tree](../bugs/imports-drafts-fail-other-readers.md). | Open, and new in 0.8.0. |
+| [An import's drafts fail other users' copies of the tree](../bugs/imports-drafts-fail-other-readers.md). | New in 0.8.0. Mended for `get -r`, `export`, `cp --at -r` and `du`, and open for the rest. |
 | fsspec's `blockcache` cannot read from pactfs, and raises `AttributeError`. | Left. By its code, 0.7.0's files lacked a `blocksize` too. |
 | By reading: the refusal of `saveAsTable` over a table goes by a class that older releases of Spark lack. Those still drop the table first. | Left. The guide names only Spark 4.3 as tested. |
 

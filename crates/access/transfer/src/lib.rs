@@ -60,6 +60,7 @@ use crate::local::LocalTree;
 use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
+pub use crate::staging::is_draft_folder;
 use crate::staging::{DraftKind, StagedTree};
 use crate::storage::{floor_in, given_since, if_seen};
 use crate::stored::{StoredTree, facts};

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 
 use crate::facts::{Facts, FileId};
 use crate::listing::Windows;
+use crate::staging::is_draft_folder;
 use crate::tree::{CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join};
 
 /// Each may hold a block of a large file.
@@ -38,6 +39,9 @@ pub struct Tally {
     /// The folder that was copied into belongs to somebody else, and keeps its own attributes.
     #[serde(skip)]
     pub is_top_left_alone: bool,
+    /// The drafts in a stored source, which were not copied, by their paths below its top.
+    #[serde(skip)]
+    pub drafts_left_out: Vec<String>,
 }
 
 /// When a file that the destination has already is left as it is.
@@ -194,6 +198,10 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         let has_extra_copies =
             |it: &&Facts| it.kind == Kind::File && it.storage.copies > copy.storage.copies && !is_draft;
         for (name, original) in originals {
+            if matches!(original.id, FileId::Stored(_)) && is_draft_folder(&name, original.kind, original.mode) {
+                self.findings.lock().tally.drafts_left_out.push(join(&folder.path, &name));
+                continue;
+            }
             let (path, copy) = (join(&folder.path, &name), copies.remove(&name));
             if copy.as_ref().is_some_and(|copy| copy.kind == Kind::Dir) {
                 if original.kind == Kind::Dir {

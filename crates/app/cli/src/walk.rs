@@ -1,10 +1,15 @@
 //! A concurrent tree walk, which lists several folders at once.
 
+use std::fmt::Display;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::Files;
-use pactfs_types::op::{Detail, Entry, Kind};
+use pactfs_transfer::is_draft_folder;
+use pactfs_types::op::{Detail, Entry, Fields, Kind};
 use pactfs_types::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
+
+use crate::output;
 
 const PAGES_AT_ONCE: usize = 32;
 
@@ -18,7 +23,38 @@ pub struct Folder {
 
 /// Tells `visit` of everything below `root`, and of the folder that holds it, each folder before what it holds.
 /// Symbolic links below `root` are not followed. `files` must be [consistent](Files::consistent).
-pub async fn walk(files: &Files, root: &FsPath, detail: Detail, mut visit: impl FnMut(&Folder, Entry)) -> Result<()> {
+pub async fn walk(files: &Files, root: &FsPath, detail: Detail, visit: impl FnMut(&Folder, Entry)) -> Result<()> {
+    walk_except(files, root, detail, |_, _| false, visit).await
+}
+
+/// As [`walk`], but it leaves out the drafts of unfinished copies, and names each on stderr.
+pub async fn walk_published(
+    files: &Files,
+    root: &FsPath,
+    fields: Fields,
+    visit: impl FnMut(&Folder, Entry),
+) -> Result<()> {
+    let is_draft = |folder: &Folder, Entry { name, kind, stat, .. }: &Entry| {
+        let is_draft = stat.as_ref().is_some_and(|stat| is_draft_folder(name, *kind, stat.mode));
+        if is_draft {
+            note_draft(format!("{}/{name}", folder.path.as_str().trim_end_matches('/')));
+        }
+        is_draft
+    };
+    walk_except(files, root, Detail::Fields(fields), is_draft, visit).await
+}
+
+pub fn note_draft(path: impl Display) {
+    output::note(format!("Left out {path}, which is the draft of an unfinished copy"));
+}
+
+async fn walk_except(
+    files: &Files,
+    root: &FsPath,
+    detail: Detail,
+    leaves_out: impl Fn(&Folder, &Entry) -> bool,
+    mut visit: impl FnMut(&Folder, Entry),
+) -> Result<()> {
     let fetch = async |(mut folder, after): (Folder, Option<String>)| {
         if folder.path.as_str().len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX {
             folder.path = files.hold_folder(&folder.path).await?;
@@ -38,7 +74,7 @@ pub async fn walk(files: &Files, root: &FsPath, detail: Detail, mut visit: impl 
             let after = page.entries.last().map(|last| last.name.clone());
             unlisted.push((Folder { path: folder.path.clone(), ..folder }, after));
         }
-        for entry in page.entries {
+        for entry in page.entries.into_iter().filter(|entry| !leaves_out(&folder, entry)) {
             if entry.kind == Kind::Dir {
                 number += 1;
                 unlisted.push((Folder { number, path: folder.path.join(&entry.name)? }, None));

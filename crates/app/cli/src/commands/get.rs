@@ -12,12 +12,12 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, Spool, SpooledPage, TO_THE_END};
-use pactfs_types::op::{Detail, Fields, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
+use pactfs_types::op::{Fields, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
 
 use super::inspect::At;
-use crate::walk::walk;
+use crate::walk::walk_published;
 use crate::{output, streams, units};
 
 const FILES_AT_ONCE: usize = 16;
@@ -128,7 +128,7 @@ impl Tree {
     async fn list(&mut self, files: &Files, root: &FsPath) -> Result<usize> {
         let top = self.add_folder();
         let (mut holder, mut page) = (top, Vec::new());
-        walk(files, root, Detail::Fields(Fields::Basic), |folder, entry| {
+        walk_published(files, root, Fields::Basic, |folder, entry| {
             if holder != top + folder.number || page.len() == PAGE_ENTRIES {
                 self.add_page(holder, std::mem::take(&mut page));
             }

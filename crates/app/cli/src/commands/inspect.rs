@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::description::Description;
 use crate::output::{print, row, table};
 use crate::units;
-use crate::walk::walk;
+use crate::walk::{walk, walk_published};
 
 // The flag of every command that reads. A doc comment here would replace their descriptions.
 #[derive(Args)]
@@ -211,7 +211,7 @@ async fn add_up(files: &Files, path: &FsPath) -> Result<TreeTotals> {
         if let Some(known) = files.known_totals(path).await? {
             return Ok(known);
         }
-        walk(files, path, Detail::Fields(Fields::Posix), |_, entry| entry.stat.iter().for_each(&mut add)).await?;
+        walk_published(files, path, Fields::Posix, |_, entry| entry.stat.iter().for_each(&mut add)).await?;
     }
     Ok(totals)
 }

@@ -14,6 +14,7 @@ use super::inspect::At;
 use crate::context::Threads::Many;
 use crate::context::{Context, joined_socket};
 use crate::output;
+use crate::walk::note_draft;
 
 #[derive(Args)]
 struct Comparison {
@@ -98,6 +99,7 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
     if tally.is_top_left_alone {
         output::note("The folder that you copied into belongs to somebody else, so it keeps its own attributes");
     }
+    tally.drafts_left_out.iter().for_each(note_draft);
     let Tally { copied, copied_bytes, unchanged, .. } = tally;
     context.announce(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))
 }
@@ -109,7 +111,7 @@ pub async fn revive(client: &Client, snapshot: String, from: FsPath, to: FsPath,
         ensure!(recursive, "{from} is a folder; add -r");
         return pactfs_transfer::revive_tree(client, &snapshot, &from, &to, &output::byte_progress(Some(0)))
             .await
-            .map(drop);
+            .map(|tally| tally.drafts_left_out.iter().for_each(note_draft));
     }
     pactfs_transfer::revive_file(client, snapshot, from, &to, original).await
 }

@@ -758,3 +758,25 @@ fn an_update_appears_whole_and_a_later_run_reuses_what_a_failed_one_has_staged()
         pactfs export /run back >&2; diff -r run back; pactfs ls -R /run | grep -c pactfs-draft || true"#);
     assert_eq!(printed, "0\nold\n0\n");
 }
+
+#[test]
+fn copies_of_a_tree_leave_out_an_imports_drafts_and_say_so() {
+    let cluster = Cluster::new();
+    cluster.add_user("alice", "lab");
+    cluster.add_user("bob", "lab");
+    let printed = cluster.sh(r#"umask 022; as() { pactfs --cluster $1.toml "${@:2}"; }
+        mkdir -p run/.pactfs-draft-{notes,0123456789abcdef}; echo mine | tee run/first > run/.pactfs-draft-0123456789abcdef/own
+        as alice import run /run >&2; cp -a run published
+        mkdir run/lane; echo new > run/second; touch run/lane/$(printf '\xff')
+        as alice import run /run >&2 && exit 1
+        pactfs snapshot create now >&2
+        for user in alice bob; do
+            as $user get -r /run got-$user 2> said; diff -r published got-$user >&2
+            as $user export /run exported-$user >&2 2>> said; diff -r published exported-$user >&2
+            as $user cp --at now -r /run /$user >&2 2>> said; diff <(ls -A published | sort) <(pactfs ls /$user | sort) >&2
+            grep -c '^Left out .*pactfs-draft-' said
+        done
+        as bob du /run | cut -f1
+        as alice chmod 700 /run/.pactfs-draft-notes >&2; as alice get -r /run private; diff -r published private >&2"#);
+    assert_eq!(printed, "3\n3\n10\n");
+}
