@@ -4,8 +4,12 @@
 
 **Cause.** By reading: leaving a group used to end the worker's session for that user. A worker now has one session for all users. The coordinator aborts only the transactions that it has heard of, and beginning one sends nothing.
 
-**Status.** Open. The task gets nothing more from the cluster with that group's rights, and its worker's cache drops them within 3 s. To start it again, its commit would have to say which groups it began with.
+**Fix.** The batch that takes the group away also bars that user from every worker's shared session, if a job of theirs is running. The bar is kept in the session's row, in the list of groups that a shared session
+leaves empty, so it outlasts a failover and no type changes. The coordinator refuses the user's requests in that session. The next renewal aborts their transactions, and moves the worker's new work to another session.
+Other users' tasks go on. Having each commit name the groups that it began with was weighed, but a worker would need a call for each job to learn them.
 
-**Test.** `bugs/open/task-runs-on-after-leaving-a-group`, which 0.7.0 passes.
+A map that commits nothing is stopped by that renewal, within about 2 s. One that ends sooner keeps its run, which by reading was so in 0.7.0 too.
+
+**Test.** The two tests `…_starts_again_when_its_user_leaves_a_group` in `jobs::revoking`, and the namenode's `taking_a_users_group_away_aborts_their_tasks_transactions_and_nobody_elses`. None has a failover.
 
 **Found by.** An independent review; see [leases-0.8.0](../reviews/leases-0.8.0.md).

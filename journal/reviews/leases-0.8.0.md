@@ -8,7 +8,7 @@ An independent review of folder leases, the memory that a worker's scripts and `
 |---|---|
 | [`data` kept the rights of a group that its user had left](../bugs/data-keeps-a-group-that-its-user-has-left.md) | mended |
 | [A script's read of a large file could leave no audit line](../bugs/shared-pieces-hide-a-read.md) | mended |
-| [A task runs on after its user has left a group](../bugs/task-runs-on-after-leaving-a-group.md) | open |
+| [A task runs on after its user has left a group](../bugs/task-runs-on-after-leaving-a-group.md) | mended |
 
 ## What held
 

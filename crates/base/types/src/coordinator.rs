@@ -205,7 +205,7 @@ pub enum Response {
     Renewed {
         /// Those of the renewed transactions that someone else has aborted.
         aborted: Vec<u64>,
-        /// The user has joined groups since the session was opened, so new work should begin in another.
+        /// New work should begin in another session: its user has joined groups, or it is shared and closed to some user.
         is_outdated: bool,
         /// Of the watched transactions, in this renewal or an earlier one. Those that are well are left out.
         prognoses: Vec<(u64, Prognosis)>,

@@ -56,7 +56,9 @@ pub(crate) fn user_within(
         return check_still_acts_for(view, peer, &session.user, warrant).map(|()| session.user.clone());
     }
     let warrant = warrant.filter(|warrant| warrant.run_folder().is_none()).ok_or_else(|| may_not(peer))?;
-    submitter_of(view, warrant).map(Arc::new)
+    // In this order, since a session is barred before any view shows the groups that are left.
+    let user = submitter_of(view, warrant)?;
+    if session.is_closed_to(&warrant.submitter, &user) { Err(left_group(&user)) } else { Ok(Arc::new(user)) }
 }
 
 /// Checks that the key which submitted a job still has all the rights of `user`, with which a task's transaction began.
@@ -68,8 +70,12 @@ pub(crate) fn check_keeps_rights(view: ReadView, submitter: &Identity, user: &Us
     }
     match now.covers(user) {
         true => Ok(()),
-        false => Err(Error::expired(format!("{} has left a group since this transaction began", user.name))),
+        false => Err(left_group(user)),
     }
+}
+
+fn left_group(user: &User) -> Error {
+    Error::expired(format!("{} has left a group since this transaction began", user.name))
 }
 
 /// Checks that `peer` may still act for `user`. A worker needs a warrant for that, since it outlasts its jobs.

@@ -82,6 +82,8 @@ pub(crate) struct Session {
 
 struct SessionState {
     marks: Marks,
+    /// A shared session's [bars](Bar). Its row keeps them in place of its user's groups.
+    bars: Vec<String>,
     ended: bool,
     silence: Silence,
     /// What its row says of that.
@@ -163,9 +165,32 @@ pub(crate) struct Narrowed {
     pub rows_added: usize,
 }
 
+/// Why a shared session is closed to one user's tasks. Any of them may have begun with a group that is now lost, since
+/// beginning a transaction sends nothing. They start again in the worker's next session.
+#[derive(Clone, Copy)]
+pub(crate) enum Bar {
+    LeftGroup,
+    /// This bars only the jobs of a key that states a group which the registry lacks.
+    FirstRegistered,
+}
+
+impl Bar {
+    /// No group's name has a colon, so this grants nothing.
+    fn against(self, user: &str) -> String {
+        match self {
+            Self::LeftGroup => format!("left:{user}"),
+            Self::FirstRegistered => format!("registered:{user}"),
+        }
+    }
+}
+
 /// The [`Session::user`] of a worker's shared session.
 pub(crate) fn shared_user(worker: &Identity) -> User {
     User { name: format!("{SHARED_USER_PREFIX}{}", worker.name), groups: Vec::new(), superuser: false }
+}
+
+fn is_shared(opener: Role, user: &User) -> bool {
+    opener == Role::Worker && user.name.starts_with(SHARED_USER_PREFIX)
 }
 
 pub(crate) fn too_many_open(user: &User) -> Refusal {
@@ -178,7 +203,8 @@ impl Sessions {
         Self { open, usage, memory: Budget::new(config.transaction_memory_bytes) }
     }
 
-    pub fn add(&self, id: SessionId, row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
+    pub fn add(&self, id: SessionId, mut row: SessionRow, inheritance: Option<Arc<Inheritance>>) -> Arc<Session> {
+        let bars = if is_shared(row.role, &row.user) { std::mem::take(&mut row.user.groups) } else { Vec::new() };
         let usage = self.usage_of(&row.user);
         usage.sessions.fetch_add(1, Ordering::Relaxed);
         usage.listed.fetch_add(row.marks.still_open.len(), Ordering::Relaxed);
@@ -187,6 +213,7 @@ impl Sessions {
             recorded_rounds,
             uploads: row.marks.still_open.iter().map(|&seq| (seq, None)).collect(),
             marks: row.marks,
+            bars,
             ended: false,
             silence: if inheritance.is_some() { Silence::inherit(recorded_rounds) } else { Silence::default() },
             is_presumed_dead: false,
@@ -340,7 +367,28 @@ impl Drop for Sessions {
 impl Session {
     /// Whether it is a worker's for all of its jobs. Each transaction then has the rights of its own job's submitter.
     pub fn is_shared(&self) -> bool {
-        self.role == Role::Worker && self.user.name.starts_with(SHARED_USER_PREFIX)
+        is_shared(self.role, &self.user)
+    }
+
+    /// Closes a shared session to a user's tasks. Call this inside the sequencer.
+    pub fn bar(&self, draft: &mut Draft, bar: Bar, user: &str) {
+        let (mut state, bar) = (self.state.lock(), bar.against(user));
+        if !state.bars.contains(&bar) {
+            state.bars.push(bar);
+            self.write_row(draft, &state);
+        }
+    }
+
+    pub fn has_bars(&self) -> bool {
+        !self.state.lock().bars.is_empty()
+    }
+
+    /// Whether it is closed to the jobs of `key`, whose holder now has the rights of `user`.
+    pub fn is_closed_to(&self, key: &Identity, user: &User) -> bool {
+        let state = self.state.lock();
+        let has = |bar: Bar| !state.bars.is_empty() && state.bars.contains(&bar.against(&user.name));
+        let states_lost_group = || key.user().is_some_and(|stated| !user.covers(&stated));
+        !user.superuser && (has(Bar::LeftGroup) || (has(Bar::FirstRegistered) && states_lost_group()))
     }
 
     /// Whose transaction this is. After a failover, a shared session knows that from its first renewal on.
@@ -549,11 +597,13 @@ impl Session {
     }
 
     fn write_row(&self, draft: &mut Draft, state: &SessionState) {
+        let mut user = (*self.user).clone();
+        user.groups.extend_from_slice(&state.bars);
         let row = SessionRow {
             opener: self.opener,
             first: self.first,
             role: self.role,
-            user: (*self.user).clone(),
+            user,
             marks: state.marks.clone(),
             silent_rounds: state.recorded_rounds,
             host: self.host.clone(),

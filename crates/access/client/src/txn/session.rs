@@ -59,7 +59,7 @@ struct State {
     open: BTreeMap<u64, Weak<Driver>>,
     renewed_at: Instant,
     ended: bool,
-    /// Its user has joined groups that it lacks. It lasts for as long as its open transactions do.
+    /// The coordinator wants new work to begin in another. It lasts for as long as its open transactions do.
     is_outdated: bool,
 }
 

@@ -3,6 +3,8 @@
 //! A session keeps the rights with which it was opened, so that a replay gives the same answers. A change that takes
 //! rights away therefore ends the sessions that have them, in the same batch, and no transaction commits with those
 //! rights after it. A change that only adds groups ends nothing: renewals tell clients to move to a new session.
+//!
+//! A worker's shared session serves other users too. So it is not ended, but gets a [`Bar`] against the user.
 
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use crate::coordinator::Coordinator;
 use crate::folder_leases::Rights;
 use crate::registry;
 use crate::rights::{check_group_count, require_admin, require_registry, rights_of};
-use crate::sessions::Session;
+use crate::sessions::{Bar, Session};
 
 impl Coordinator {
     pub(super) async fn serve_accounts(
@@ -93,7 +95,8 @@ impl Coordinator {
         change: AccountChange,
     ) -> Result<(Response, Vec<TxnId>), Error> {
         require_registry(draft.view(), "the registry of users")?;
-        let before = registry::account(draft.view(), name).unwrap_or_default();
+        let registered = registry::account(draft.view(), name);
+        let before = registered.clone().unwrap_or_default();
         if before.version != version {
             return Ok((Response::Changed(None), Vec::new()));
         }
@@ -109,6 +112,16 @@ impl Coordinator {
         };
         registry::put_account(draft, name, &account);
         let now = User { name: name.to_owned(), groups: account.groups.clone(), superuser: false };
+        match registered {
+            // The warrants of a revoked key have ended.
+            _ if account.is_revoked => {}
+            None => self.bar_tasks_of(draft, Bar::FirstRegistered, name),
+            Some(Account { groups, is_revoked, .. }) => {
+                if !is_revoked && !now.covers(&User { groups, ..now.clone() }) {
+                    self.bar_tasks_of(draft, Bar::LeftGroup, name);
+                }
+            }
+        }
         let aborted = self.end_work_of(draft, |user| {
             user.name == name && !user.superuser && (account.is_revoked || !now.covers(user))
         });
@@ -128,6 +141,13 @@ impl Coordinator {
         let keys = [Role::Scheduler, Role::Worker, Role::Mount].map(|role| Identity::new(role, &name));
         let aborted = self.end_sessions(draft, |session| keys.iter().any(|key| session.was_opened_by(key)));
         Ok((Response::NodeRevoked, aborted))
+    }
+
+    /// Closes the workers' shared sessions to a user, if any job of theirs is running.
+    fn bar_tasks_of(&self, draft: &mut Draft, bar: Bar, name: &str) {
+        if draft.view().named_pins().any(|pin| pin.only_for.as_deref() == Some(name)) {
+            self.sessions.all().iter().filter(|it| it.is_shared()).for_each(|it| it.bar(draft, bar, name));
+        }
     }
 
     /// Ends these users' sessions, and their tasks' transactions in workers' shared sessions. Returns all that it aborts.

@@ -8,7 +8,7 @@ use pactfs_namespace::{Draft, ReadView};
 use pactfs_types::coordinator::{Held, Outcome, Refusal, Renewal, Response};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Identity, Role, SessionId, TxnId, User};
+use pactfs_types::{Error, ErrorKind, Identity, Role, SessionId, TxnId, User};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
@@ -110,6 +110,7 @@ impl Coordinator {
             }
         }
         let mut open: Vec<u64> = renewal.open.iter().map(|&(seq, _)| seq).collect();
+        let mut barred = Vec::new();
         if session.role == Role::Worker {
             // It may be cut off from the scheduler. Its next renewal is told that these were aborted.
             let view = ReadView::newest(&self.store);
@@ -117,21 +118,28 @@ impl Coordinator {
             // An earlier reign may have been the last to see a transaction's warrant.
             let mut warranted = FxHashSet::default();
             for (warrant, txns) in &renewal.warrants {
-                if let Ok(submitter) = user_within(view, peer, &session, Some(warrant)) {
-                    txns.iter().for_each(|&seq| session.note_warrant(seq, Some(warrant), &submitter));
-                    warranted.extend(txns.iter().filter(|&&seq| may_be_for(&session, seq, &submitter)).copied());
+                match user_within(view, peer, &session, Some(warrant)) {
+                    Err(error) if error.kind == ErrorKind::Expired => {
+                        barred.extend(txns.iter().filter(|&&seq| seq < renewal.next_seq));
+                    }
+                    Err(_) => {}
+                    Ok(submitter) => {
+                        txns.iter().for_each(|&seq| session.note_warrant(seq, Some(warrant), &submitter));
+                        warranted.extend(txns.iter().filter(|&&seq| may_be_for(&session, seq, &submitter)).copied());
+                    }
                 }
             }
             open.retain(|seq| warranted.contains(seq));
         }
         let account = registry::account(ReadView::newest(&self.store), &session.user.name);
-        let is_outdated =
-            account.is_some_and(|account| !session.user.superuser && account.groups != session.user.groups);
+        let is_outdated = session.has_bars()
+            || account.is_some_and(|account| !session.user.superuser && account.groups != session.user.groups);
         let renewed = session.clone();
         // The share goes with the change, which runs even if its caller hangs up.
         let narrowed =
             self.change(move |this, draft| (this.narrow(draft, &renewed, renewal.next_seq, open, complete), share));
-        let Narrowed { aborted, abandoned, .. } = narrowed.await?.0?.ok_or(expired)?;
+        let Narrowed { mut aborted, abandoned, .. } = narrowed.await?.0?.ok_or(expired)?;
+        aborted.append(&mut barred);
         abandoned.into_iter().for_each(|txn| self.announce_end(txn, Outcome::Aborted));
         drop(renewing);
         let prognoses = self.validate_early(&session, renewal.watched).await;

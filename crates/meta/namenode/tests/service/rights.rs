@@ -267,6 +267,18 @@ async fn taking_a_users_group_away_aborts_their_tasks_transactions_and_nobody_el
     assert!(matches!(outcome, Ok(Response::Outcome(TxnOutcome::Aborted))), "{outcome:?}");
     assert_eq!(for_ada.execute(0, adas, vec![], true).await.unwrap_err(), ErrorKind::Expired);
     for_bob.execute(1, bobs, vec![], true).await.unwrap();
+    // The coordinator had not heard of this one, which may have begun before the change.
+    assert_eq!(for_ada.begin(2, vec![mkdir("/a")], true).await.unwrap_err(), ErrorKind::Expired);
+
+    let next = namenodes.worker(for_ada.warrant.as_ref().unwrap()).await.unwrap();
     let regroup = AttributeChange { group: Some("staff".into()), ..Default::default() };
-    for_ada.begin(2, vec![mkdir("/a"), Op::SetAttributes { path: path("/a"), change: regroup }], true).await.unwrap();
+    next.begin(0, vec![mkdir("/a"), Op::SetAttributes { path: path("/a"), change: regroup }], true).await.unwrap();
+}
+
+#[tokio::test]
+async fn registering_a_user_with_the_groups_of_their_key_disturbs_no_task() {
+    let namenodes = Namenodes::start(|_| ());
+    let [for_ada, _] = namenodes.shared_session().await;
+    namenodes.session(Role::Admin, "admin").await.ask(admit("ada", "lab")).await.unwrap();
+    for_ada.begin(0, vec![mkdir("/a")], true).await.unwrap();
 }

@@ -1,7 +1,41 @@
 //! What becomes of a user's jobs when their groups change, or their key is revoked.
 
 use super::rig::{FAILPOINT, Rig, check_says, succeeded};
-use crate::support::eventually;
+use crate::support::{can_mount, eventually};
+
+/// Runs a job of ann's, takes a group from her once its map has reached the failpoint `held`, and returns its output.
+fn output_across_leaving_a_group(stages: &str) -> String {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; echo secret | pactfs put - /lab; pactfs chown admin:lab /lab; pactfs chmod 640 /lab");
+    rig.add_user("ann", "staff");
+    rig.sh("pactfs user set ann --group staff,lab");
+    rig.arm("held");
+    let spec = rig.spec("job", "/in", &format!("duplicates = false\nmax_attempts = 1\n{stages}"));
+    let waiting = rig.spawn(&format!("pactfs --cluster ann.toml job run {spec}"));
+    rig.reach("held");
+    rig.sh("pactfs user set ann --group staff");
+    rig.release("held");
+    succeeded(waiting);
+    rig.output("job")
+}
+
+#[test]
+fn a_task_that_has_not_used_its_transaction_starts_again_when_its_user_leaves_a_group() {
+    if !can_mount() {
+        return;
+    }
+    let command = format!("{FAILPOINT}; cat $PACTFS_DATA/lab || echo refused; failpoint held");
+    let stages = format!("[map]\ndata = true\ncommand = '''{command}'''");
+    assert_eq!(output_across_leaving_a_group(&stages), "refused\n");
+}
+
+#[test]
+fn a_map_that_would_commit_nothing_starts_again_when_its_user_leaves_a_group() {
+    let command = format!("{FAILPOINT}; if mkdir $LOCAL/first; then failpoint held; sleep 1000; fi; echo again");
+    let stages = format!("map.command = '''{command}'''\nreduce = {{ command = 'cat', tasks = 1 }}");
+    assert_eq!(output_across_leaving_a_group(&stages), "again\n");
+}
 
 #[test]
 fn a_job_outlives_a_new_group_but_not_its_key() {
