@@ -11,6 +11,7 @@ use nix::unistd::{Gid, Uid, User};
 use pactfs_types::op::{AttributeChange, Kind, Stat};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::groups::{GroupIds, NUMBER_TIME, has_few_groups};
 
@@ -47,9 +48,10 @@ impl OwnerIds {
         Self { shown, account: None, users: Mutex::default(), groups }
     }
 
-    /// For a mount that a worker's supervisor has made. Unless the worker is root's, that took a user namespace.
+    /// For a mount that a worker's supervisor has made. Unless the worker may mount, that took a user namespace.
     pub fn all_of(account: Option<u32>, usual_group: Option<String>) -> Self {
-        let has_one_number = !Uid::effective().is_root() || has_few_groups();
+        let may_mount = capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::SYS_ADMIN));
+        let has_one_number = !may_mount || has_few_groups();
         let groups = GroupIds::new(usual_group, account.unwrap_or_else(|| Gid::current().into()), true, has_one_number);
         Self { shown: ShownOwners::AllOurs, account, users: Mutex::default(), groups }
     }
