@@ -24,3 +24,16 @@ Lint failed unless 140 patches applied, and 93 commits had had to mend some.
 | **Fuzzy matching, by tokens** | `scripts/plant` needs only the code that a patch replaces. Layout, comments, neighbouring lines and the file may all change |
 
 At `f73af8af` all 140 give the same code by `scripts/plant` as by `git apply`, spaces and comments aside.
+
+**It saved less than we hoped.** After the first redesigns of 0.8.0, `git apply` refused 8 of the 140 and `scripts/plant` 7. The patches had only a line of context already, so what breaks them is nearly always a change
+to the very line that they spoil, which a switch would not survive either. Those seven were written again, and have not been built or run since.
+
+## What the pool found
+
+In its first runs, on a machine at a load of 80, `a_user_who_fills_the_namenodes_does_not_stop_another` failed 6 times in 48. Its user began to write before the coordinator had measured the test's filler. The test now restarts the cluster after that.
+The gap is real: for up to a second after something else has filled the namenodes' disks, one user can take the room that is kept for the others.
+
+## Builds
+
+`quick` is incremental, which takes about 4 GB more for each checkout. With seven checkouts on 32 cores, building and not testing was the limit: a build of the tests took 3 to 4 minutes and waited up to 8 for its turn.
+An edit of `types` still rebuilds nearly everything, and `cargo -p` rebuilds dependencies with other features than `--workspace` does.
