@@ -24,7 +24,7 @@ use crate::knobs::{BLOCK_SERVICE, Knobs};
 use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
 use crate::rollback::{accept, ask, namenode_disks, replace_coordinator, restore};
 use crate::wiretap::Moment;
-use crate::workload::transactions::{FILES, FOLDERS};
+use crate::workload::paths::{FILES, FOLDERS};
 use crate::world::{DATANODE_LOSSES, Machine, World};
 
 const AT_ONCE: Coding = Coding::EightPlusFour { after_s: 0 };

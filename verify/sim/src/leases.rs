@@ -5,18 +5,18 @@
 //! or that anybody had seen, when the question was asked. So a stale answer fails, and so do two that together show part of a
 //! transaction, even on different machines.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
 use pactfs_client::{Client, Files};
 use pactfs_host::Host;
-use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Rights, Stat, Step, StepResult};
-use pactfs_types::{ErrorKind, FsPath, Result, Role};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Op, PAGE_MAX, Removal, Rights, Stat, Step, StepResult};
+use pactfs_types::{FsPath, Result, Role};
 
 use crate::dice::Dice;
 use crate::knobs::Knobs;
+use crate::lease_record::{Question, Seen};
 use crate::machine::LinkCut;
 use crate::world::World;
 
@@ -24,32 +24,7 @@ const NAMES: [&str; 2] = ["a", "b"];
 const DEPTH: usize = 3;
 const READERS_PER_MACHINE: usize = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Question {
-    Stat,
-    List,
-    MayRead,
-}
-
 const QUESTIONS: [Question; 3] = [Question::Stat, Question::List, Question::MayRead];
-
-/// An answer, without what differs between two tries at one transaction.
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Seen {
-    Stat { kind: Kind, size: u64, mode: u16, links: u32 },
-    Names(Vec<(String, Kind)>),
-    Allowed,
-    Refused(ErrorKind),
-}
-
-#[derive(Default)]
-pub struct LeaseRecord {
-    /// The last may have yet to commit.
-    generations: Vec<BTreeMap<(FsPath, Question), Seen>>,
-    /// The latest that has been acknowledged or seen.
-    floor: usize,
-    is_tree_made: bool,
-}
 
 #[derive(Clone, Debug)]
 enum Change {

@@ -48,6 +48,7 @@ mod dice;
 mod history;
 mod jobs;
 mod knobs;
+mod lease_record;
 mod leases;
 mod machine;
 mod members;

@@ -18,8 +18,8 @@ use crate::members;
 use crate::model::{ModelAnswer, ModelData, ModelEdit, Question};
 use crate::nemesis::Nemesis;
 use crate::operator::{fsck, is_clean, replace_disk, wait_safe};
+use crate::workload::paths::{FILES, FOLDERS};
 use crate::workload::readers;
-use crate::workload::transactions::{FILES, FOLDERS};
 use crate::world::World;
 
 /// For commits to resume, and what was in doubt to be settled. The slowest settings drawn need a third of it.

@@ -84,7 +84,7 @@ pub use config::{
     CLUSTER_VARIABLE, ClientConfig, Options, SCRIPT_CLUSTER_VARIABLE, SCRIPT_VARIABLE, TRANSACTION_CLUSTER_VARIABLE,
     TRANSACTION_VARIABLE,
 };
-pub use data::folders::opening::CachedFile;
+pub use data::folder_view::opening::CachedFile;
 pub use data::range::{FileRange, TO_THE_END};
 pub use join::courier::Courier;
 pub use join::protocol::JOIN_VERSION;
@@ -98,7 +98,7 @@ pub use join::{
 };
 pub use sorting::{Sorted, Sorter};
 pub use spool::{Spool, SpooledPage};
+pub use txn::driver::CommitCheck;
 pub use txn::file_pins::ChangedFiles;
-pub use txn::login::CommitCheck;
 pub use txn::named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};

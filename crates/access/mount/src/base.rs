@@ -7,13 +7,10 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use pactfs_client::{FilePin, PinnedVersion};
 use pactfs_types::FsPath;
-use pactfs_types::op::{Answer, Stat, Step, held_version_path};
+use pactfs_types::op::{Answer, Stat, Step};
 
-use crate::fault::{FuseError, Result};
 use crate::read_ahead::{ReadSource, cut_to};
-use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
-use crate::tree::Tree;
 
 pub struct Base {
     pub tenant: Arc<Tenant>,
@@ -30,7 +27,7 @@ pub struct Base {
 }
 
 impl Base {
-    fn new(tenant: &Arc<Tenant>, pin: Option<Arc<FilePin>>, path: FsPath, stat: Stat) -> Self {
+    pub fn new(tenant: &Arc<Tenant>, pin: Option<Arc<FilePin>>, path: FsPath, stat: Stat) -> Self {
         Self {
             tenant: tenant.clone(),
             pin,
@@ -103,24 +100,5 @@ impl ReadSource for Base {
             (None, Some(pin)) => pin.read(&self.path, range.start..range.end.min(self.stat.size)).await,
             (None, None) => files.read_range(&self.path, range.start, range.end - range.start).await,
         }
-    }
-}
-
-impl Tree {
-    /// For a transaction, or for a file that has just been made.
-    pub fn unpinned_base(&self, grip: &Grip, stat: Stat) -> Base {
-        let path = if self.is_transaction { held_version_path(stat.inode, stat.edits) } else { grip.path.clone() };
-        Base::new(&grip.tenant, None, path, stat)
-    }
-
-    /// The file's newest version.
-    pub async fn pin(&self, grip: &Grip) -> Result<Base> {
-        let files = &grip.tenant.files;
-        if self.is_transaction {
-            let answers = files.run(vec![stat_op(&grip.path)]).await.map_err(FuseError::of_known_file)?;
-            return Ok(self.unpinned_base(grip, last_stat(answers)?));
-        }
-        let mut pinned = files.pin_newest(vec![grip.path.clone()], &self.changed_files).await?;
-        Ok(Base::pinned(&grip.tenant, pinned.pop().ok_or(FuseError::IO)?.map_err(FuseError::of_known_file)?))
     }
 }

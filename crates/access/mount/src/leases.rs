@@ -25,7 +25,7 @@ use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::recall_polls::RecallPolls;
+use crate::recall_polls::{RecallPolls, TENDING_GAP};
 use crate::state::State;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::{Grip, Tenant};
@@ -40,8 +40,6 @@ const OPENERS_TIME_MAX: Duration = Duration::from_secs(1);
 const OPENER_LOOK_GAP: Duration = Duration::from_secs(1);
 /// How long a lease is kept for the second try of an open that was stale.
 const RETRY_TIME: Duration = Duration::from_secs(1);
-/// Between questions about a lease that another wants. One that is given back sooner is never polled for.
-pub const TENDING_GAP: Duration = Duration::from_millis(20);
 /// Between requests, so that one returns many.
 const RETURNING_GAP: Duration = Duration::from_millis(4);
 

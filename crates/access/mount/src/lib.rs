@@ -58,6 +58,7 @@ mod open_file;
 mod opener;
 mod opening;
 mod paths;
+mod pinning;
 mod processes;
 mod read_ahead;
 mod reading;

@@ -8,10 +8,11 @@ use pactfs_client::Client;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
-use crate::leases::TENDING_GAP;
 use crate::nodes::Node;
 use crate::tree::Tree;
 
+/// Between questions about a lease that another wants. One that is given back sooner is never polled for.
+pub const TENDING_GAP: Duration = Duration::from_millis(20);
 const FAILURE_GAP: Duration = Duration::from_millis(250);
 /// A lease may have been broken during a pause of this length, while no poll was waiting.
 const PAUSE_TIME: Duration = Duration::from_secs(1);

@@ -1,7 +1,5 @@
 //! The coordinator's RPC protocol. Any request may arrive twice or late, and none then does harm.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{self, Revocations};
@@ -12,14 +10,15 @@ use crate::delegation::{Delegation, Warrant};
 use crate::figures::{Admitting, Batching, Commits, JobCalls, Replicating};
 use crate::file_pins::{PinClaim, PinRequest, PinResponse};
 use crate::format::Since;
+pub use crate::grant::Grant;
 use crate::history::CommitMark;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
 use crate::namenodes::{NamenodeChange, NamenodeList};
 use crate::op::{Located, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
-use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
-use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, User, block_manager, wire};
+use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
+use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
 /// A worker's lasts longer.
@@ -348,36 +347,6 @@ pub enum Held {
     /// One may have been, and its answer is awaited.
     Awaited,
     Snapshot(Signed<Grant>),
-}
-
-/// The snapshot that a coordinator gave a transaction. It is signed so that a client cannot resume on another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    pub txn: TxnId,
-    pub snapshot: Position,
-    /// A transaction on a named snapshot cannot write.
-    pub read_only: bool,
-    /// Whether it is also held to the newest permissions, as an ordinary user's on a named snapshot is.
-    pub rechecks_rights: bool,
-    /// Whether it began as a [`Start::Reader`]. With `read_only` it means [`is_narrow`](Self::is_narrow) instead.
-    pub never_commits: bool,
-    /// Whose rights it has, if its session is shared. A replay must run with the same groups as the first time.
-    pub user: Option<Arc<User>>,
-}
-
-impl Grant {
-    /// Whether its snapshot keeps only some files' bytes. That has no field of its own, which older clients would drop.
-    pub fn is_narrow(&self) -> bool {
-        self.read_only && self.never_commits
-    }
-
-    pub fn may_commit_changes(&self) -> bool {
-        !self.read_only && !self.never_commits
-    }
-}
-
-impl Claim for Grant {
-    const KIND: &'static str = "grant";
 }
 
 /// Begins, continues, resumes or commits a transaction. A client has at most one in flight for each transaction.

@@ -6,8 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::coordinator::Grant;
 use crate::delegation::Warrant;
+use crate::grant::Grant;
 use crate::op::{Stat, Step, StepResult};
 use crate::open_files::OpenAccess;
 use crate::ticket::{Claim, Signed};

@@ -21,6 +21,7 @@ pub mod file_pins;
 pub mod file_ranges;
 pub mod folder_leases;
 pub mod format;
+mod grant;
 pub mod history;
 mod identity;
 mod ids;

@@ -19,12 +19,12 @@ use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::schedules::Cadence;
 use crate::snapshots::ChangeCursor;
+pub use crate::used_rows::NOTE_BYTES_MAX;
 use crate::used_rows::NoteOfRows;
 use crate::{Error, FsPath, InodeId, Position, Result, TaskLabel};
 
 /// No file reaches past this offset.
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
-pub const NOTE_BYTES_MAX: usize = 256 << 10;
 /// Large notes are for the records of jobs. They lie on every namenode's disk, so users and tasks get less.
 pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
 /// The most that the names and values of one inode's extended attributes may add up to, as on ext4.

@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::kind::Kind;
 use crate::{FsPath, InodeId, Position, TxnId, wire};
 
+/// The largest note, and so the most that a task's rows may take in one.
+pub const NOTE_BYTES_MAX: usize = 256 << 10;
+
 /// The most that one [`UsedRows`] may take, by [`NameRow::bytes`]. It then fits in one answer.
 pub const USED_ROWS_BYTES_MAX: usize = 24 << 20;
 
@@ -50,7 +53,7 @@ impl NoteOfRows {
             return self.if_none.clone();
         }
         let note = [&self.before[..], &wire::encode(rows), &self.after].concat();
-        if note.len() <= crate::op::NOTE_BYTES_MAX { note.into() } else { self.if_too_many.clone() }
+        if note.len() <= NOTE_BYTES_MAX { note.into() } else { self.if_too_many.clone() }
     }
 }
 

@@ -28,6 +28,7 @@
 
 #![forbid(unsafe_code)]
 
+mod acting;
 mod admission;
 mod allowance;
 mod auditor;

@@ -9,15 +9,12 @@
 //!
 //! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
 
-use std::sync::Arc;
-
 use pactfs_namespace::ReadView;
 use pactfs_types::accounts::check_account_name;
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Format, FsPath, Identity, Role, User, check_name};
 
 use crate::registry;
-use crate::sessions::Session;
 
 const GROUPS_MAX: usize = 1024;
 
@@ -42,25 +39,6 @@ pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Del
     }
 }
 
-/// With whose rights a request runs, within a session that `peer` has opened.
-///
-/// Opening a session costs a commit, so a worker has one [shared](Session::is_shared) session for all of its jobs. That
-/// gives no rights over files. Each request that runs steps or asks for tickets shows a warrant, and acts for its submitter.
-pub(crate) fn user_within(
-    view: ReadView,
-    peer: &Identity,
-    session: &Session,
-    warrant: Option<&Warrant>,
-) -> Result<Arc<User>, Error> {
-    if !session.is_shared() {
-        return check_still_acts_for(view, peer, &session.user, warrant).map(|()| session.user.clone());
-    }
-    let warrant = warrant.filter(|warrant| warrant.run_folder().is_none()).ok_or_else(|| may_not(peer))?;
-    // In this order, since a session is barred before any view shows the groups that are left.
-    let user = submitter_of(view, warrant)?;
-    if session.is_closed_to(&warrant.submitter, &user) { Err(left_group(&user)) } else { Ok(Arc::new(user)) }
-}
-
 /// Checks that the key which submitted a job still has all the rights of `user`, with which a task's transaction began.
 /// Call it in the sequencer too, so that no commit follows the one that takes them away.
 pub(crate) fn check_keeps_rights(view: ReadView, submitter: &Identity, user: &User) -> Result<(), Error> {
@@ -74,7 +52,7 @@ pub(crate) fn check_keeps_rights(view: ReadView, submitter: &Identity, user: &Us
     }
 }
 
-fn left_group(user: &User) -> Error {
+pub(crate) fn left_group(user: &User) -> Error {
     Error::expired(format!("{} has left a group since this transaction began", user.name))
 }
 

@@ -5,5 +5,6 @@ pub mod batch_worker;
 pub mod commands;
 pub mod job_users;
 pub mod open_files;
+pub mod paths;
 pub mod readers;
 pub mod transactions;

@@ -11,7 +11,7 @@ use pactfs_host::Host;
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::{ErrorKind, FsPath, Result};
 
-use super::transactions::FILES;
+use super::paths::FILES;
 use crate::world::World;
 
 const OPEN_FILES_MAX: usize = 6;

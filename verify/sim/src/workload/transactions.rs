@@ -9,12 +9,11 @@ use pactfs_types::coordinator::Request;
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, Result};
 
+use super::paths::{FILES, FOLDERS};
 use crate::history::{ORDER_FILE, Recorder};
 use crate::model::{ModelData, ModelEdit, ModelStep, Question};
 use crate::world::World;
 
-pub const FOLDERS: [&str; 3] = ["/p", "/q", "/r"];
-pub const FILES: [&str; 6] = ["/a", "/p/a", "/p/b", "/q/a", "/q/b", "/r/a"];
 /// Longer than a ticket lives.
 const SLEEP_MS_MAX: u64 = 12_000;
 

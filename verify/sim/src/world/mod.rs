@@ -24,7 +24,7 @@ use crate::dice::Dice;
 use crate::history::History;
 use crate::jobs::JobRecord;
 use crate::knobs::Knobs;
-use crate::leases::LeaseRecord;
+use crate::lease_record::LeaseRecord;
 use crate::machine::{Environment, Executor, Fabric, Fate, Image, Passage, Process, SimDisk};
 use crate::wiretap::Wiretap;
 

@@ -13,7 +13,7 @@ use pactfs_types::op::{Answer, Located, Op, Piece, Step, StepResult};
 use pactfs_types::{Error, Result, TxnId};
 
 use super::transact::transact;
-use crate::data::folders::view::FolderView;
+use crate::data::folder_view::view::FolderView;
 use crate::data::own_blocks::{BlockNeed, StreamPlace};
 use crate::data::pending_step::PendingStep;
 use crate::data::range::{FileRange, Portion};

@@ -9,10 +9,10 @@ use pactfs_types::{FsPath, InodeId, Result};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
+use crate::data::folder_view::opening::CachedFile;
+use crate::data::folder_view::view::FolderView;
 use crate::data::folders::holder::{CachedSnapshot, FolderCache};
-use crate::data::folders::opening::CachedFile;
 use crate::data::folders::small_files::Version;
-use crate::data::folders::view::FolderView;
 
 impl Files {
     /// A `Files` whose stats, listings and checks of rights come from the machine's cache where they can. Those are as fresh

@@ -5,7 +5,7 @@
 //! | writing | `pending_step`, `own_blocks`, `codec`, `tickets`, `upload` (paced by `congestion`), `sending`, `exchange`, `absence`, `restore` |
 //! | writing a long stream | `own_blocks`, `gathering`, `streaming`, and then `upload` for each stretch, with `unfinished` |
 //! | reading | `cache`, `locations`, `side_reads`, `read_plan`, `fetch` (steered by `runs`), `crowds`, `codec`, `stranded` |
-//! | a mount's names and small files | `folders` |
+//! | a mount's names and small files | `folders`, `folder_view` |
 //!
 //! `plane` holds what all of a client's transactions share, `budgets` bounds their memory, and `range` has the types in
 //! which reads are asked for and answered.
@@ -18,6 +18,7 @@ pub mod congestion;
 pub mod crowds;
 pub mod exchange;
 pub mod fetch;
+pub mod folder_view;
 pub mod folders;
 pub mod gathering;
 pub mod locations;

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
+use futures::future::BoxFuture;
 use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start, Watch};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
@@ -23,7 +24,6 @@ use tokio::sync::Notify;
 
 use super::deferred_writes::{DeferredWrites, Prediction};
 use super::footprint::WriteFootprint;
-use super::login::CommitCheck;
 use super::request_log::RequestLog;
 use crate::data::cache::CachedVersion;
 use crate::data::locations::Locations;
@@ -33,6 +33,9 @@ use crate::data::plane::DataPlane;
 use crate::data::range::{FileRange, locate_step};
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::unexpected;
+
+/// See [`Client::check_before_commits`](crate::Client::check_before_commits).
+pub type CommitCheck = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// Callers that wait share a request only up to this many operations, which bounds both it and its answer.
 const SHARED_OPS_MAX: usize = 64;

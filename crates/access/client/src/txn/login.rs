@@ -4,13 +4,12 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use pactfs_types::coordinator::{Request, Response, Start};
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Result, SessionId};
 use parking_lot::Mutex;
 
-use super::driver::Driver;
+use super::driver::{CommitCheck, Driver};
 use super::lock_claims::{LockClaim, LockClaims};
 use super::session::ClientSession;
 use crate::data::plane::DataPlane;
@@ -44,9 +43,6 @@ struct SessionSlot {
     for_jobs: Mutex<Weak<SessionSlot>>,
     commit_check: OnceLock<CommitCheck>,
 }
-
-/// See [`Client::check_before_commits`](crate::Client::check_before_commits).
-pub type CommitCheck = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 impl Login {
     pub fn new(plane: Arc<DataPlane>, delegation: Option<Delegation>) -> Arc<Self> {

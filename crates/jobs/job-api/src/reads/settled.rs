@@ -7,12 +7,11 @@ use pactfs_types::format::Since;
 use pactfs_types::op::Kind;
 use pactfs_types::site::SITE_SETTING;
 use pactfs_types::used_rows::AttributesRow;
-use pactfs_types::{FsPath, InodeId, Result};
+use pactfs_types::{FsPath, InodeId, Position, Result};
 use serde::{Deserialize, Serialize};
 
 use super::digests::{Ask, Digest, Thing, answers, find, is_listing};
 use super::redirecting::Redirecting;
-use super::versions::Baseline;
 
 /// The most memory for the paths in one record.
 pub(super) const BYTES_MAX: usize = 128 << 20;
@@ -44,6 +43,22 @@ pub struct Settled {
     /// Versions do not bar resuming, since a new mode may be what mends the job.
     #[serde(with = "Since::<8>")]
     pub(super) baseline: Baseline,
+}
+
+/// What the versions of a record's rows are compared with. Since format 8.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Baseline {
+    /// The record is from before format 8, or is incomplete.
+    #[default]
+    Unknown,
+    /// The position of the job's last snapshot.
+    Snapshot(Position),
+    /// This had a newer version before the job ended.
+    Outdated(FsPath),
+    /// The job has written this, and has read it too. A fresh run would start from something else.
+    ChangedByJob(FsPath),
+    /// A task has read in the snapshot of this name, where today's permissions decide what it may see.
+    ReadInSnapshot(String),
 }
 
 /// Only format 7 has it.

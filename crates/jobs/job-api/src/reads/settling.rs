@@ -15,8 +15,8 @@ use pactfs_types::{FsPath, InodeId, Position, Result};
 use super::digests::{Ask, Found, NOTHING, Thing, each, find, hash, output_in};
 use super::exploring::Exploration;
 use super::rows::{JobRows, Slot};
+use super::settled::Baseline;
 use super::settled::{BYTES_MAX, PATH_OVERHEAD_BYTES, Settled, is_accepted};
-use super::versions::Baseline;
 
 pub struct Ending<'a> {
     /// If the job is about to publish it.

@@ -9,26 +9,9 @@
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::Op;
 use pactfs_types::{FsPath, Position, Result};
-use serde::{Deserialize, Serialize};
 
 use super::digests::{Ask, NOTHING, answers, each};
-use super::settled::{Settled, is_site};
-
-/// What the versions of a record's rows are compared with. Since format 8.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) enum Baseline {
-    /// The record is from before format 8, or is incomplete.
-    #[default]
-    Unknown,
-    /// The position of the job's last snapshot.
-    Snapshot(Position),
-    /// This had a newer version before the job ended.
-    Outdated(FsPath),
-    /// The job has written this, and has read it too. A fresh run would start from something else.
-    ChangedByJob(FsPath),
-    /// A task has read in the snapshot of this name, where today's permissions decide what it may see.
-    ReadInSnapshot(String),
-}
+use super::settled::{Baseline, Settled, is_site};
 
 impl Settled {
     /// Why the job that published this record is not known to be up to date, in words that name a path.

@@ -28,12 +28,13 @@ use pactfs_types::{BlockId, Error, ErrorKind, Identity};
 use super::end::expired;
 use super::retry::PendingCommit;
 use super::steps::{StepsRun, answer_bytes, check_count};
+use crate::acting::user_within;
 use crate::admission::{Applicant, Permit, WAIT_MAX};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::folder_leases::Recall;
 use crate::progress::{Committing, TxnProgress};
-use crate::rights::{check_keeps_rights, check_run_lasts, user_within};
+use crate::rights::{check_keeps_rights, check_run_lasts};
 use crate::sessions::OpenTxn;
 use crate::txn_table;
 

@@ -12,9 +12,10 @@ use pactfs_types::{Error, ErrorKind, Identity, Role, SessionId, TxnId, User};
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
+use crate::acting::user_within;
 use crate::coordinator::Coordinator;
 use crate::registry;
-use crate::rights::{rights_of, user_within};
+use crate::rights::rights_of;
 use crate::sessions::{Narrowed, RenewalBounds, Session, shared_user, too_many_open};
 use crate::txn_table::{self, Marks, SessionRow};
 

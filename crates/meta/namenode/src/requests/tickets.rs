@@ -12,8 +12,8 @@ use std::sync::Arc;
 use pactfs_types::op::{Answer, StepResult};
 
 use super::end::expired;
+use crate::acting::user_within;
 use crate::coordinator::Coordinator;
-use crate::rights::user_within;
 use crate::sessions::OpenTxn;
 use crate::txn_table;
 

@@ -36,8 +36,8 @@ pub type UserKey = Arc<[u8]>;
 
 /// The folders of the present, or those of one snapshot.
 pub struct FolderCache {
-    pub(super) cluster: Arc<ClusterLink>,
-    pub(super) snapshot: Option<CachedSnapshot>,
+    pub(in crate::data) cluster: Arc<ClusterLink>,
+    pub(in crate::data) snapshot: Option<CachedSnapshot>,
     state: Mutex<CacheState>,
 }
 
@@ -48,7 +48,7 @@ pub struct CachedSnapshot {
 }
 
 #[derive(Default)]
-pub(super) struct CacheState {
+pub(in crate::data) struct CacheState {
     pub tenure: Tenure,
     /// How many renewals have been started. They are numbered from 1.
     pub renewals: u64,
@@ -60,7 +60,7 @@ pub(super) struct CacheState {
 
 /// All that is dropped when the cache starts afresh.
 #[derive(Default)]
-pub(super) struct Tenure {
+pub(in crate::data) struct Tenure {
     holder: Option<HolderId>,
     /// Those with which a snapshot's folders have all been listed.
     rights: Option<User>,
@@ -100,11 +100,11 @@ impl FolderCache {
         Arc::new(Self { cluster, snapshot, state: Mutex::default() })
     }
 
-    pub(super) fn lock(&self) -> MutexGuard<'_, CacheState> {
+    pub(in crate::data) fn lock(&self) -> MutexGuard<'_, CacheState> {
         self.state.lock()
     }
 
-    pub(super) async fn ask(&self, request: Request) -> Result<Response> {
+    pub(in crate::data) async fn ask(&self, request: Request) -> Result<Response> {
         match self.cluster.ask(&coordinator::Request::Folders(Box::new(request))).await? {
             coordinator::Response::Folders(response) => Ok(response),
             _ => Err(unexpected()),
@@ -118,7 +118,7 @@ impl FolderCache {
     }
 
     /// Whether what has just been read from `state` may be told to a caller who came when so many `renewals` had been started.
-    pub(super) fn is_current(self: &Arc<Self>, state: &mut CacheState, renewals: u64) -> bool {
+    pub(in crate::data) fn is_current(self: &Arc<Self>, state: &mut CacheState, renewals: u64) -> bool {
         let Some(renewal) = state.tenure.renewal else { return false };
         if self.snapshot.is_some() {
             let is_recent = renewal.number > state.doubted && self.cluster.host.now() - renewal.at < RIGHTS_TIME;
@@ -133,12 +133,12 @@ impl FolderCache {
         is_current
     }
 
-    pub(super) fn is_refused(&self, state: &CacheState) -> bool {
+    pub(in crate::data) fn is_refused(&self, state: &CacheState) -> bool {
         self.cluster.host.now() < state.refused_until
     }
 
     /// Gives the renewal that is under way, or else starts one.
-    pub(super) fn renew(self: &Arc<Self>, state: &mut CacheState) -> Flight {
+    pub(in crate::data) fn renew(self: &Arc<Self>, state: &mut CacheState) -> Flight {
         if let Some(renewing) = state.renewing.clone().filter(|it| !it.has_landed()) {
             return renewing;
         }
@@ -222,7 +222,7 @@ impl FolderCache {
         state.tenure.holder == Some(holder)
     }
 
-    pub(super) fn start_afresh(self: &Arc<Self>, state: &mut CacheState) {
+    pub(in crate::data) fn start_afresh(self: &Arc<Self>, state: &mut CacheState) {
         if let Some(holder) = std::mem::take(&mut state.tenure).holder {
             let this = self.clone();
             self.cluster.host.detach(async move { _ = this.ask(Request::Leave { holder }).await });

@@ -6,18 +6,14 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `view` | one user's way into the cache: answering queries, and deciding when to list a folder |
-//! | `opening` | opening a small file from memory, and fetching its neighbours with it |
 //! | `holder` | the machine's term: renewing it, and applying recalls |
 //! | `names` | the folders that are held, and what they say of a path |
 //! | `small_files`, `pieces` | the bytes that are held of small files and of larger ones, in bounded memory |
 //! | `credit`, `flight` | how much to fetch ahead; sharing one request among all who need it |
 
 mod credit;
-mod flight;
+pub(super) mod flight;
 pub mod holder;
-mod names;
-pub mod opening;
+pub(super) mod names;
 pub mod pieces;
 pub mod small_files;
-pub mod view;

@@ -16,7 +16,7 @@ const OVERHEAD_BYTES: u64 = 256;
 
 /// The last transaction that changed a file's bytes tells what they are.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Version(pub(super) InodeId, pub(super) TxnId);
+pub struct Version(pub(in crate::data) InodeId, pub(super) TxnId);
 
 impl Version {
     pub fn of(stat: &Stat) -> Self {

@@ -12,11 +12,11 @@ use pactfs_types::folder_leases::{FETCHED_FILES_MAX, Fetch, ListedEntry, Located
 use pactfs_types::op::{Answer, Kind, Stat};
 use pactfs_types::{FsPath, Result};
 
-use super::flight::Flight;
-use super::names::{Folder, Miss, Names, Opened, is_cacheable, parent_of};
-use super::small_files::{Room, Version};
 use super::view::FolderView;
 use crate::data::fetch::Kept;
+use crate::data::folders::flight::Flight;
+use crate::data::folders::names::{Folder, Miss, Names, Opened, is_cacheable, parent_of};
+use crate::data::folders::small_files::{Room, Version};
 use crate::data::range::{FileRange, ROUND_BYTES_MAX};
 use crate::data::read_plan::ReadPlan;
 use crate::link::errors::unexpected;

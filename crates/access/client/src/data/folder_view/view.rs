@@ -7,9 +7,9 @@ use pactfs_types::folder_leases::{List, Request, Response};
 use pactfs_types::op::{PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::{FsPath, InodeId, Result, wire};
 
-use super::flight::Flight;
-use super::holder::{CacheState, FolderCache, UserKey};
-use super::names::{Miss, Names};
+use crate::data::folders::flight::Flight;
+use crate::data::folders::holder::{CacheState, FolderCache, UserKey};
+use crate::data::folders::names::{Miss, Names};
 use crate::data::plane::DataPlane;
 
 /// A larger folder is listed only when a program lists it.
