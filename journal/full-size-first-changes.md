@@ -89,3 +89,14 @@ The standby scheduler's machine took 4,000.
 Half of the workers had finished their tasks at 16.3 s, and 90% at 19.5. The last four were on one machine that lost half of its time to its host; the job allows no duplicates.
 An import took 2.5 s of CPU, so two on one core need 5 s, and not the 2.3 that the first table reckoned. The coordinator's machine again took 93,000 to 96,000 segments a second, while the other namenodes idled.
 Each storage machine opened about 820 connections, since the small files lie on all datanodes. So listings at members, and one route for a file to all machines, come next.
+
+## On one machine
+
+The troubled night on a quiet machine of 32 cores, alternately, with new seeds. The new program is `e1e766c0`.
+
+| | seconds | the machine's core-seconds | longest stall, s | analysts' p99, ms |
+|---|---|---|---|---|
+| 0.7.0 | 17.6, 14.5, 10.9, 15.3 | 472, 407, 380, 383 | 1.7, 1.0, 0.5, 1.1 | **109**, 73, 63, 49 |
+| now | 9.8, 12.6, 13.0, 9.3 | 363, 363, 369, 345 | 0.3, 1.1, 1.1, 0.5 | 45, **149**, 68, 51 |
+
+The medians are 14.9 and 11.2 s, but the ranges overlap, so that shows no gain. The CPU is 8% less, and its ranges do not overlap.

@@ -14,6 +14,9 @@ another beside three other lanes with no bound on the load, drew new seeds in th
 
 We wrote the pool, in 130 lines, and did not take `cargo-nextest`. Building that costs each fresh machine minutes, and it could not hold the suites of Python, Spark and Snakemake, which are the longest.
 
+**From a fresh clone it now takes about 17 minutes, and the aim of 12 is missed.** Building the tests beside the lint took 311 s. The pool took 510 s, which is Spark's suite, while the optimised program was built beside it.
+The two fault checks follow. Next are a lighter build, and Spark's tests one by one in the pool.
+
 ## Planted bugs
 
 Lint failed unless 140 patches applied, and 93 commits had had to mend some.

@@ -352,6 +352,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [ftruncate-succeeds-after-lost-writes](ftruncate-succeeds-after-lost-writes.md) | `ftruncate` succeeded on a descriptor whose writes had been lost |
 | [full-disk-deletes-what-was-set-aside](full-disk-deletes-what-was-set-aside.md) | A namenode with a full disk deleted the last copy of commits that it had set aside |
 | [full-log-jams-a-wal-database](full-log-jams-a-wal-database.md) | A log that could not commit jammed a WAL database |
+| [full-namenode-does-not-rejoin-in-one-seed](full-namenode-does-not-rejoin-in-one-seed.md) | A namenode that was full does not rejoin, in one seed of the simulator (open) |
 | [full-namenodes-drop-timeline-lines](full-namenodes-drop-timeline-lines.md) | A job's timeline lost the attempts that ended while the namenodes were full |
 | [full-namenodes-make-others-wait-in-vain](full-namenodes-make-others-wait-in-vain.md) | Full namenodes made others wait 20 s to be refused |
 | [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open) |
