@@ -14,7 +14,7 @@ pub use crate::grant::Grant;
 use crate::history::CommitMark;
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
 use crate::namenodes::{NamenodeChange, NamenodeList};
-use crate::op::{Located, Step, StepResult};
+use crate::op::{Located, Op, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
@@ -38,6 +38,7 @@ impl wire::Protocol for CoordinatorProtocol {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     /// Nothing can be concluded about the request: a deposed coordinator may have begun it. Send it to the next.
+    /// This is also how a member leaves a read to the coordinator.
     NotCoordinator,
     /// The coordinator cannot do this just now, for the reason given. Ask again shortly.
     Busy(String),
@@ -68,6 +69,7 @@ pub enum Request {
 
     /// Steps that only read, on one snapshot, with no session and no pin. Answered by `Results`.
     /// A block found this way may be freed before it is read; the reader then asks again.
+    /// Any member may answer one whose steps all [suit members](crate::op::Op::suits_members).
     Query { as_user: Option<Delegation>, at: Option<String>, steps: Vec<Step> },
 
     /// Answered by `Session`. A client that has had others names its `first`, by which its file leases know it.
@@ -182,6 +184,23 @@ pub enum Request {
     AwaitOrders { datanode: NodeName },
     /// Answered by `Pins`, or refused as expired.
     Pins { session: SessionId, request: Box<PinRequest> },
+}
+
+impl Request {
+    /// Whether a member that is not the coordinator may answer it, just as the coordinator would.
+    pub fn suits_members(&self) -> bool {
+        use crate::folder_leases::{Request as Folders, Source};
+        match self {
+            Self::Query { steps, .. } => steps.iter().flatten().all(Op::suits_members),
+            Self::Accounts(request) => matches!(request, accounts::Request::WhoAmI(_)),
+            Self::Folders(request) => match &**request {
+                Folders::List(list) => matches!(list.source, Source::Snapshot { .. }),
+                Folders::Fetch(fetch) => fetch.ticket.is_some(),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -122,6 +122,8 @@ pub enum CallKind {
     Session,
     /// Reads outside a transaction.
     Query,
+    /// Asks where some bytes are at a transaction's snapshot, or a job's.
+    SideRead,
     /// Runs steps in a transaction that stays open.
     Step,
     Tickets,

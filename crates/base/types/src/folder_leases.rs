@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
 use crate::op::{Entry, Located, Stat};
+use crate::ticket::{ReadTicket, Signed};
 use crate::{FsPath, User};
 
 /// A failover waits out one term, and must still end within two seconds.
@@ -107,6 +108,8 @@ pub struct Fetch {
     /// A program has opened the first. The others are prefetched: only [public](is_public) files are given so, and the audit
     /// log marks them.
     pub names: Vec<String>,
+    /// Any read ticket that the caller holds. With one, a member can answer: the tickets that it gives expire with this one.
+    pub ticket: Option<Signed<ReadTicket>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

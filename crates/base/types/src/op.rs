@@ -412,6 +412,25 @@ impl Op {
         )
     }
 
+    /// Whether any member can run it in a query. That leaves out `Locate`, since only the coordinator knows which datanodes
+    /// are down, and the operations that read rows without versions, which a member may have before the coordinator does.
+    pub fn suits_members(&self) -> bool {
+        matches!(
+            self,
+            Self::Stat { .. }
+                | Self::StatFields { .. }
+                | Self::List { .. }
+                | Self::ReadNote { .. }
+                | Self::ListSnapshots
+                | Self::Expect { .. }
+                | Self::DeadEnd { .. }
+                | Self::Hold { .. }
+                | Self::HoldFolder { .. }
+                | Self::ReadXattrs { .. }
+                | Self::CheckRights { .. }
+        )
+    }
+
     /// Whether these may make the namespace larger. A truncation changes the file's time anyway, so it may also say to what.
     pub fn may_add_together(step: &[Self]) -> bool {
         let truncated = step.iter().find_map(|op| if let Self::Truncate { path, .. } = op { Some(path) } else { None });

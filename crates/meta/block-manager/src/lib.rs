@@ -137,7 +137,7 @@ use crate::spread::Spreader;
 use crate::streams::Streams;
 use crate::survey::Surveyor;
 use crate::sweep::Sweeper;
-pub use crate::takeovers::{broke_after, record_leap};
+pub use crate::takeovers::{broke_after, is_cold, record_leap};
 use crate::transactions::Transactions;
 use crate::uncommitted::OpenBlocks;
 use crate::unreadable::SegmentDiscarder;

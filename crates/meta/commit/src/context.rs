@@ -58,6 +58,10 @@ pub enum Effect {
     Confirmed {
         round: u64,
     },
+    /// The same for the reads of a member that is not the coordinator. Each view numbers its rounds afresh.
+    ConfirmedAsMember {
+        round: u64,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -34,7 +34,7 @@ use crate::log::weight;
 use crate::outliers::{Chase, Lag, Peak, Slowness, stall_limit};
 use crate::reads::ReadConfirmer;
 use crate::yielding::Yielding;
-use crate::{Epoch, MEMBERS_MIN, Mark, Message, Process, Standing, View};
+use crate::{Effect, Epoch, MEMBERS_MIN, Mark, Message, Process, Standing, View};
 
 pub struct CommitCoordinator {
     reign: Reign,
@@ -43,6 +43,8 @@ pub struct CommitCoordinator {
     /// Those of the view's group that have not acknowledged ACTIVE.
     unaware: Vec<NodeName>,
     decided: Position,
+    /// How far our store has applied, once we serve clients. See [`crate::member_reads`].
+    readable: Option<Position>,
     /// When a batch was last decided, or prepared with none in flight.
     progressed_at: Duration,
     /// The batches after `decided` that have been prepared, and the mark of the last one that was.
@@ -73,6 +75,7 @@ struct Voter {
 impl CommitCoordinator {
     /// `view` has just become active, with a log that ends at `last`. It continues the reign of `before`, if any.
     pub fn new(view: View, group: Vec<NodeName>, last: Mark, before: Option<Self>, cx: &mut MachineContext) -> Self {
+        let readable = before.as_ref().and_then(|before| before.readable);
         let (reign, waiting, reads, votes_awaited) = match before {
             Some(before) => (before.reign, before.waiting, before.reads, before.votes_awaited),
             None => (Reign(view.epoch.counter), VecDeque::new(), ReadConfirmer::default(), BTreeMap::new()),
@@ -91,6 +94,7 @@ impl CommitCoordinator {
             view,
             unaware: group,
             decided: last.position,
+            readable,
             progressed_at: cx.now,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -185,14 +189,29 @@ impl CommitCoordinator {
             let decided = self.in_flight.drain(..(through.0 - self.decided.0) as usize);
             self.in_flight_bytes -= decided.map(|batch| weight(&batch)).sum::<usize>();
             (self.decided, self.progressed_at) = (through, cx.now);
-            self.send_commit(cx);
+            // The others are told when our store has applied these, so that one message can bring both pieces of news.
+            if self.readable.is_some() { cx.send(cx.me.name, self.commit()) } else { self.send_commit(cx) }
         }
+    }
+
+    fn commit(&self) -> Message {
+        Message::Commit { epoch: self.view.epoch, through: self.decided, readable: self.readable }
     }
 
     fn send_commit(&self, cx: &mut MachineContext) {
         for member in &self.view.members {
-            cx.send(member.name, Message::Commit { epoch: self.view.epoch, through: self.decided });
+            cx.send(member.name, self.commit());
         }
+    }
+
+    pub fn lets_members_read(&self) -> bool {
+        self.readable.is_some()
+    }
+
+    /// Our store has applied `position`, so the members may show it too.
+    pub fn set_readable(&mut self, position: Position, cx: &mut MachineContext) {
+        self.readable = Some(position);
+        self.send_commit(cx);
     }
 
     /// What is in flight is now in doubt. It is never aborted inside its view: a view change settles it.
@@ -221,8 +240,8 @@ impl CommitCoordinator {
     }
 
     pub fn hear_confirmed(&mut self, from: Process, epoch: Epoch, round: u64, promise: Epoch, cx: &mut MachineContext) {
-        if epoch == self.view.epoch {
-            self.reads.hear(from, round, &self.view, promise, cx);
+        if epoch == self.view.epoch && self.reads.hear(from, round, &self.view, promise, cx) {
+            cx.effects.push(Effect::Confirmed { round });
         }
     }
 

@@ -10,6 +10,7 @@
 //! | how a batch commits, with an example | `coordinator.rs`, then `member.rs` |
 //! | a view change, with an example | `proposer.rs`, then `cover.rs` and `acceptor.rs` |
 //! | why a deposed coordinator cannot serve stale reads | `reads.rs` |
+//! | how the other members serve reads | `member_reads.rs` |
 //! | when a view change is tried, and who is chosen | `detector.rs`, `namenode/election.rs` and `plan.rs` |
 //! | nodes that are alive but unwell | `outliers.rs` and `namenode/self_checks.rs` |
 //!
@@ -33,8 +34,10 @@
 //! | `install_members_only`, `active_early` | `Sealing::choose` |
 //! | `install_twice`, `install_any_incarnation`, `install_any_promise` | `Acceptor::judge_install` |
 //! | `keep_last_pending` | `Acceptor::accept` |
-//! | `read_skip_self` | `ReadConfirmer::ask` |
-//! | `read_unconfirmed`, `read_any_arbiter` | `reads::is_confirmed` |
+//! | `read_skip_self`, `member_read_skip_self` | `ReadConfirmer::ask` |
+//! | `read_unconfirmed`, `read_any_arbiter`, `member_read_unconfirmed` | `reads::is_confirmed` |
+//! | `member_read_any_incarnation` | [`NamenodeMachine::readable_as_member`] |
+//! | `member_read_behind` | [`NamenodeMachine::read_as_member`] |
 
 #![forbid(unsafe_code)]
 
@@ -48,6 +51,7 @@ mod handover;
 mod jitter;
 mod log;
 mod member;
+mod member_reads;
 mod message;
 mod namenode;
 mod objection;

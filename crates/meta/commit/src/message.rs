@@ -44,6 +44,8 @@ pub enum Message {
     Commit {
         epoch: Epoch,
         through: Position,
+        /// How far the coordinator's own reads see. It is `None` until the coordinator serves clients.
+        readable: Option<Position>,
     },
 
     /// "Is your promise still `epoch`?"

@@ -1,4 +1,4 @@
-//! Linearizable reads without leases: before it answers, the coordinator confirms that it has not been replaced.
+//! Linearizable reads without leases: before it answers, a namenode confirms that its view has not been replaced.
 //!
 //! Any group that [covers](crate::cover) our view holds its arbiter and a member, or else every member. So if the arbiter, or
 //! every member, still has our epoch as its promise after a read has arrived, and so do we, then no later view had
@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use crate::context::MachineContext;
-use crate::{Effect, Epoch, Message, Process, View};
+use crate::{Epoch, Message, Process, View};
 
 #[derive(Default)]
 pub struct ReadConfirmer {
@@ -62,21 +62,22 @@ impl ReadConfirmer {
         }
     }
 
-    /// `from` has answered a question asked in `view`.
-    pub fn hear(&mut self, from: Process, round: u64, view: &View, promise: Epoch, cx: &mut MachineContext) {
+    /// `from` has answered a question asked in `view`. Returns whether that has confirmed `round`.
+    pub fn hear(&mut self, from: Process, round: u64, view: &View, promise: Epoch, cx: &mut MachineContext) -> bool {
         self.arbiter_late_for.take_if(|late_for| view.arbiter == Some(from) && round >= *late_for);
         let Some(asking) = self.asking.as_mut().filter(|asking| round == self.round && !asking.agreed.contains(&from))
         else {
-            return;
+            return false;
         };
         asking.agreed.push(from);
-        if is_confirmed(view, &asking.agreed) {
-            self.asking = None;
-            cx.effects.push(Effect::Confirmed { round });
-            if self.wants_another {
-                self.begin_round(view, promise, cx);
-            }
+        if !is_confirmed(view, &asking.agreed) {
+            return false;
         }
+        self.asking = None;
+        if self.wants_another {
+            self.begin_round(view, promise, cx);
+        }
+        true
     }
 
     pub fn tick(&mut self, view: &View, promise: Epoch, cx: &mut MachineContext) {

@@ -10,9 +10,10 @@
 //!
 //! | part | owns |
 //! |---|---|
-//! | `node` | the server, and the requests that any namenode answers |
+//! | `node` | the server, and the requests that any namenode answers, queries among them |
 //! | `takeover` | building a coordinator when this namenode is elected |
 //! | `requests`, `upkeep`, `charging` | what a coordinator does when asked and unasked, and counting that against a user's allowance |
+//! | `reading` | the parts of a query or a cache's listing that are the same at every namenode |
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `folder_leases` | which machines cache which folders, and recalling those before a commit |
@@ -51,6 +52,7 @@ mod pins;
 mod pipeline;
 mod progress;
 mod quotas;
+mod reading;
 mod registry;
 mod requests;
 mod revocations;

@@ -5,10 +5,12 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pactfs_commit::Recovered;
 use pactfs_store::Store;
-use pactfs_types::batch::Batch;
+use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::{Position, wire};
+use tokio::sync::OwnedRwLockWriteGuard;
 
 use crate::log::{DiskLog, is_full};
 use crate::shared::ReplicaState;
@@ -21,9 +23,12 @@ const STEP_BYTES: usize = 256 << 10;
 /// A log that has filled the disk cannot be trimmed, since the store has no room to be flushed. So we flush long before.
 const FREE_BYTES_PER_UNFLUSHED_BYTE: u64 = 8;
 
-fn apply(log: &DiskLog, store: &Store, position: Position, batch: &[u8]) {
+fn decode(batch: &[u8]) -> Batch {
+    wire::decode(batch).expect("a decided batch was encoded by a coordinator")
+}
+
+fn apply(log: &DiskLog, store: &Store, position: Position, mut batch: Batch) {
     let mark_at = |position| log.mark_at(position).expect("the log reaches back to the store");
-    let mut batch: Batch = wire::decode(batch).expect("a decided batch was encoded by a coordinator");
     batch.mutations.extend(lineage::row_for(mark_at(store.applied()), mark_at(position)));
     store.apply(position, &batch);
 }
@@ -35,7 +40,7 @@ pub fn replay(log: &DiskLog, store: &Store, config: &Config) -> io::Result<Recov
         let tail = log.read(store.applied(), stored.undecided.after.position, config.fetch_bytes)?;
         lineage::set_origin(store, tail.last());
         for (mark, entry) in tail.marks().skip(1).zip(&tail.entries) {
-            apply(log, store, mark.position, &entry.batch);
+            apply(log, store, mark.position, decode(&entry.batch));
         }
         if store.unflushed_bytes() > config.unflushed_bytes_max {
             store.flush().map(drop).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
@@ -58,27 +63,19 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
         }
         let unflushed_before = store.unflushed_bytes();
         let bytes: usize = decided.iter().map(|(_, batch)| batch.len()).sum();
-        let apply_all = move |shared: &ReplicaState| {
-            shared.log.set_decided(last);
-            lineage::set_origin(
-                &shared.store,
-                shared.log.mark_at(last).expect("a batch is logged before it is applied"),
-            );
-            for (position, batch) in decided {
-                apply(&shared.log, &shared.store, position, &batch);
-                // From this thread, which saves those who wait for the decision one more wake-up.
-                let tenure = shared.with(|core| {
-                    core.unapplied_bytes -= batch.len();
-                    core.set_applied(position);
-                    core.tenure()
-                });
-                if let Some(tell) = tenure.as_ref().and_then(|tenure| tenure.on_decided.get()) {
-                    tell(position);
+        let applying = async {
+            let (mut left, mut versions) = (decided, None);
+            loop {
+                left = match bytes {
+                    ..=INLINE_BYTES_MAX => apply_step(&shared, left, versions),
+                    _ => shared.blocking(move |shared| apply_step(shared, left, versions)).await,
+                };
+                if left.is_empty() {
+                    break;
                 }
+                versions = Some(shared.versions.clone().write_owned().await);
             }
         };
-        let applying =
-            async { if bytes <= INLINE_BYTES_MAX { apply_all(&shared) } else { shared.blocking(apply_all).await } };
         shared.timed(&spent.applying_us, applying).await;
         shared.progress.notify_waiters();
         let unflushed = store.unflushed_bytes();
@@ -97,6 +94,40 @@ pub async fn apply_decided(shared: Arc<ReplicaState>) {
             }
         }
     }
+}
+
+/// Applies `batches` in order. It stops at one that forgets versions while [reads](crate::following) are using them, and
+/// returns those that are left.
+fn apply_step(
+    shared: &ReplicaState,
+    mut batches: Vec<(Position, Bytes)>,
+    mut versions: Option<OwnedRwLockWriteGuard<Position>>,
+) -> Vec<(Position, Bytes)> {
+    let last = batches.last().expect("a step has batches").0;
+    shared.log.set_decided(last);
+    lineage::set_origin(&shared.store, shared.log.mark_at(last).expect("a batch is logged before it is applied"));
+    for (index, &(position, ref bytes)) in batches.iter().enumerate() {
+        let batch = decode(bytes);
+        if batch.mutations.iter().any(|mutation| matches!(mutation, Mutation::Forget { .. })) {
+            versions = versions.or_else(|| shared.versions.clone().try_write_owned().ok());
+            let Some(last_forgetting) = &mut versions else { return batches.split_off(index) };
+            **last_forgetting = position;
+        }
+        apply(&shared.log, &shared.store, position, batch);
+        // From this thread, which saves those who wait for the decision one more wake-up.
+        let tenure = shared.with(|core| {
+            core.unapplied_bytes -= bytes.len();
+            core.set_applied(position);
+            if position == last {
+                core.node.note_applied(position);
+            }
+            core.tenure()
+        });
+        if let Some(tell) = tenure.as_ref().and_then(|tenure| tenure.on_decided.get()) {
+            tell(position);
+        }
+    }
+    Vec::new()
 }
 
 async fn await_room(shared: &ReplicaState) {

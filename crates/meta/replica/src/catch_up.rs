@@ -359,6 +359,8 @@ async fn try_replacing(
     replace: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
     shared.until(|core| (core.applied() == core.node.decided()).then_some(())).await;
+    // No read begins during an import, but one may still be under way.
+    *shared.versions.write().await = Position(0);
     let _held = shared.store_lock.lock().await;
     let replacing = shared.blocking(move |ReplicaState { log, store, .. }| {
         let before = store.origin();

@@ -94,7 +94,16 @@ impl Leadership {
 
     /// The same, but sooner, for a caller on the threads of [`crate::Replica::open_shortcut`].
     pub async fn confirm_for_client(&self) -> Result<(), Deposed> {
-        *self.shared.read_for_client(&self.tenure).ok_or(Deposed)?.wait().await
+        *self.shared.with_client(|core| core.read(&self.tenure)).ok_or(Deposed)?.wait().await
+    }
+
+    /// Lets the other members answer reads, for the rest of this reign. Their answers include all that is applied now.
+    pub fn let_members_read(&self) {
+        self.shared.with(|core| {
+            if core.is_in(&self.tenure) {
+                core.node.let_members_read(core.applied());
+            }
+        });
     }
 
     /// The last batch that this reign has applied. It reads no disk.

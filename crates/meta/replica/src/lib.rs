@@ -16,12 +16,14 @@ mod catch_up;
 mod compare;
 mod config;
 mod findings;
+mod following;
 mod leadership;
 mod lineage;
 mod loading;
 mod log;
 mod packer;
 mod peers;
+mod rounds;
 mod scrub;
 mod shared;
 mod shortcut;
@@ -48,9 +50,10 @@ use pactfs_types::{NodeName, Position, Role};
 
 pub use arbiter::Arbiter;
 pub use config::Config;
+pub use following::{ConfirmedRead, ReadPoint};
 pub use leadership::Leadership;
 pub use loading::Load;
-pub use pactfs_commit::{BATCH_BYTES_MAX, ReplicaStatus, Settings};
+pub use pactfs_commit::{BATCH_BYTES_MAX, Epoch, ReplicaStatus, Settings};
 pub use tenure::Deposed;
 
 use crate::log::DiskLog;
@@ -124,6 +127,13 @@ impl Replica {
     /// Whether a view has installed its log on this process, and for all that it knows still counts on its votes.
     pub fn is_member(&self) -> bool {
         self.shared.with(|core| core.node.is_member())
+    }
+
+    /// Begins a linearizable read at a member that is not the coordinator. Gives `None` if this is no such member, or stops
+    /// being one. Concurrent callers share one round of questions. Call it on the threads of [`Self::open_shortcut`].
+    pub async fn confirm_as_member(&self) -> Option<ConfirmedRead> {
+        let (confirmation, read) = self.shared.with_client(|core| core.read_as_member())?;
+        confirmation.wait().await.is_ok().then_some(read)
     }
 
     pub fn namenodes(&self) -> &KnownNamenodes {

@@ -10,15 +10,17 @@ use pactfs_host::Host;
 use pactfs_store::Store;
 use pactfs_types::{NodeName, Position};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::Notify;
 
 use crate::Config;
 use crate::brake::WriteThrottle;
 use crate::findings::Findings;
+use crate::following::{ConfirmedRead, Following, VersionsLock};
 use crate::log::DiskLog;
 use crate::peers::Peers;
+use crate::rounds::{Confirmation, Rounds};
 use crate::shortcut::Shortcut;
-use crate::tenure::{Deposed, Tenure};
+use crate::tenure::Tenure;
 use crate::watchdog::Watchdog;
 
 pub struct ReplicaState {
@@ -43,6 +45,7 @@ pub struct ReplicaState {
     /// Held through a flush, which would take any room that is being made for something else.
     pub flush_lock: tokio::sync::Mutex<()>,
     pub compare_lock: tokio::sync::Mutex<()>,
+    pub versions: VersionsLock,
     pub spent: Spent,
 }
 
@@ -54,9 +57,6 @@ pub struct Spent {
     pub braked_us: AtomicU64,
     pub flushing_us: AtomicU64,
 }
-
-/// Whether one round of questions confirmed the reads that waited for it.
-pub type Confirmation = SetOnce<Result<(), Deposed>>;
 
 pub struct Core {
     pub node: NamenodeMachine,
@@ -78,8 +78,9 @@ pub struct Core {
     is_tenure_claimed: bool,
     /// The store as this reign reads it, once that has been asked for.
     pub reigns_store: Option<Store>,
-    /// At most two: the round in flight and the next.
-    rounds: VecDeque<(u64, Arc<Confirmation>)>,
+    rounds: Rounds,
+    following: Option<Arc<Following>>,
+    member_rounds: Rounds,
     /// Batches that are kept from the log while replicas are being compared.
     pub held_back: Option<Vec<Bytes>>,
 }
@@ -108,7 +109,9 @@ impl ReplicaState {
             tenure: None,
             is_tenure_claimed: false,
             reigns_store: None,
-            rounds: VecDeque::new(),
+            rounds: Rounds::default(),
+            following: None,
+            member_rounds: Rounds::default(),
             held_back: None,
         });
         let (wake_writer, wake_applier, wake_flusher, progress, store_lock, compare_lock, spent) = Default::default();
@@ -129,6 +132,7 @@ impl ReplicaState {
             store_lock,
             flush_lock: Default::default(),
             compare_lock,
+            versions: VersionsLock::default(),
             spent,
         }
     }
@@ -138,16 +142,13 @@ impl ReplicaState {
         self.with_sending(action, |to, message| self.peers.send(to, message))
     }
 
-    /// A read has arrived on a thread that serves clients.
-    pub fn read_for_client(&self, tenure: &Arc<Tenure>) -> Option<Arc<Confirmation>> {
-        self.with_sending(
-            |core| core.read(tenure),
-            |to, question| {
-                if !(self.peers.is_arbiter(to) && self.shortcut.ask(self.peers.me, to, &question)) {
-                    self.peers.send(to, question);
-                }
-            },
-        )
+    /// The same on a thread that serves clients, from which a question can reach the arbiter by the shortcut.
+    pub fn with_client<T>(&self, action: impl FnOnce(&mut Core) -> T) -> T {
+        self.with_sending(action, |to, question| {
+            if !(self.peers.is_arbiter(to) && self.shortcut.ask(self.peers.me, to, &question)) {
+                self.peers.send(to, question);
+            }
+        })
     }
 
     fn with_sending<T>(&self, action: impl FnOnce(&mut Core) -> T, mut send: impl FnMut(NodeName, Message)) -> T {
@@ -176,15 +177,14 @@ impl ReplicaState {
                     self.progress.notify_waiters();
                 }
                 Effect::Deposed => core.end_tenure(),
-                Effect::Confirmed { round } => {
-                    let count = core.rounds.iter().take_while(|(waits_for, _)| *waits_for <= round).count();
-                    confirmed.extend(core.rounds.drain(..count));
-                }
+                Effect::Confirmed { round } => confirmed.extend(core.rounds.take_through(round)),
+                Effect::ConfirmedAsMember { round } => confirmed.extend(core.member_rounds.take_through(round)),
             }
         }
+        core.update_following(&self.versions);
         // Hundreds of readers may be waiting, and each will soon want the lock again.
         drop(core);
-        confirmed.iter().for_each(|(_, verdict)| _ = verdict.set(Ok(())));
+        confirmed.iter().for_each(|verdict| _ = verdict.set(Ok(())));
         result
     }
 
@@ -280,17 +280,32 @@ impl Core {
         if let Some(store) = self.reigns_store.take() {
             store.stop_following();
         }
-        self.rounds.drain(..).for_each(|(_, verdict)| _ = verdict.set(Err(Deposed)));
+        self.rounds.fail_all();
         self.held_back = None;
     }
 
     /// A read has arrived.
     pub fn read(&mut self, tenure: &Arc<Tenure>) -> Option<Arc<Confirmation>> {
         self.is_in(tenure).then_some(())?;
-        let round = self.node.read()?;
-        if self.rounds.back().is_none_or(|(last, _)| *last != round) {
-            self.rounds.push_back((round, Arc::default()));
+        self.node.read().map(|round| self.rounds.join(round))
+    }
+
+    /// A read has arrived, and we are not the coordinator. It may go on once its confirmation says so.
+    pub fn read_as_member(&mut self) -> Option<(Arc<Confirmation>, ConfirmedRead)> {
+        let following = self.following.clone()?;
+        let (round, includes) = self.node.read_as_member()?;
+        Some((self.member_rounds.join(round), ConfirmedRead { following, includes }))
+    }
+
+    fn update_following(&mut self, versions: &VersionsLock) {
+        let readable = self.node.readable_as_member();
+        if let Some(ended) = self.following.take_if(|it| readable.is_none_or(|(epoch, _)| epoch != it.epoch)) {
+            ended.end();
+            self.member_rounds.fail_all();
         }
-        self.rounds.back().map(|(_, verdict)| verdict.clone())
+        if let Some((epoch, readable)) = readable {
+            let following = self.following.get_or_insert_with(|| Arc::new(Following::new(epoch, versions.clone())));
+            following.advance(readable.min(self.applied));
+        }
     }
 }

@@ -36,7 +36,7 @@ impl Decisions {
                 return Err(format!("a view is active on one disk: {view:?}"));
             }
             Message::Active { ref view } => self.decide(view.epoch, Position(0))?,
-            Message::Commit { epoch, through } => self.decide(epoch, through)?,
+            Message::Commit { epoch, through, .. } => self.decide(epoch, through)?,
             _ => {}
         }
         Ok(())

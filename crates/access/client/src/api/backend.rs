@@ -167,7 +167,8 @@ impl Autocommit {
         }
         let count = steps.len();
         let request = Request::Query { as_user: self.login.delegation.clone(), at: self.at.clone(), steps };
-        match self.login.cluster.ask(&request).await.map_err(|error| self.login.met(error))? {
+        let answer = self.login.cluster.read(&request, self.login.delegation.as_ref()).await;
+        match answer.map_err(|error| self.login.met(error))? {
             Response::Results(mut results) if results.len() == count => {
                 if let [Ok(answers)] = &mut results[..]
                     && let [Answer::Located(located)] = &mut answers[..]

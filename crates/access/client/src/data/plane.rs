@@ -43,7 +43,7 @@ pub struct DataPlane {
 
 impl DataPlane {
     pub fn new(cluster: Arc<ClusterLink>) -> Arc<Self> {
-        let ClusterLink { host, options, coordinator, .. } = &*cluster;
+        let ClusterLink { host, options, .. } = &*cluster;
         Arc::new(Self {
             budgets: MemoryBudgets::new(options),
             streams: StreamBudget::new(options),
@@ -57,7 +57,7 @@ impl DataPlane {
             runs: Runs::default(),
             stranded: StrandedReads::default(),
             crowds: Crowds::new(cluster.clone()),
-            side_reader: SideReader::new(host.clone(), coordinator.clone(), options.side_read_timeout),
+            side_reader: SideReader::new(cluster.clone()),
             found_full: Mutex::default(),
             cluster,
         })

@@ -1,17 +1,21 @@
 //! A client's connections to one cluster, and its requests to the namenodes. Requests to the coordinator follow it
 //! through failovers.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use pactfs_host::{Host, Instant, Network};
 use pactfs_net::{CoordinatorLink, LinkError};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{Outcome, Request, Response, Status};
+use pactfs_types::delegation::Delegation;
 use pactfs_types::{BlockId, Error, NodeName, Result, block_manager};
 
 use super::datanodes::Datanodes;
 use super::errors::{link_error, unexpected};
+use super::members::{Members, Saving};
 use crate::config::Options;
 
 /// How long a question for every namenode waits for one that is silent.
@@ -24,6 +28,7 @@ pub struct ClusterLink {
     pub host: Host,
     pub options: Arc<Options>,
     pub coordinator: CoordinatorLink,
+    pub members: Members,
     pub datanodes: Arc<Datanodes>,
 }
 
@@ -33,7 +38,8 @@ impl ClusterLink {
         let coordinator =
             CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch, options.outages.clone());
         let datanodes = Datanodes::new(host.clone(), network, coordinator.clone(), options.clone());
-        Arc::new(Self { host, options, coordinator, datanodes })
+        let members = Members::new(host.clone(), coordinator.clone());
+        Arc::new(Self { host, options, coordinator, members, datanodes })
     }
 
     /// When to give up on something begun now.
@@ -49,6 +55,34 @@ impl ClusterLink {
 
     pub async fn ask(&self, request: &Request) -> Result<Response> {
         self.ask_until(request, self.deadline()).await
+    }
+
+    /// For a request that only reads. If it suits members, it goes to the namenode that should answer soonest. That is a
+    /// *hedged* request: if a member is slow, the coordinator is asked too, and the first answer counts.
+    pub async fn read(&self, request: &Request, as_user: Option<&Delegation>) -> Result<Response> {
+        let saving = if matches!(as_user, Some(Delegation::Job(_))) { Saving::CoordinatorLoad } else { Saving::Time };
+        let mut at_coordinator = pin!(self.ask(request));
+        let Some(visit) = request.suits_members().then(|| self.members.choose(saving)).flatten() else {
+            return at_coordinator.await;
+        };
+        if visit.is_to_coordinator {
+            let answer = at_coordinator.await;
+            visit.note_answer();
+            return answer;
+        }
+        let hedging = self.host.sleep(visit.patience);
+        let mut at_member = pin!(visit.call(request, std::future::pending()));
+        let answer = match select(&mut at_member, hedging).await {
+            Either::Left((answer, _)) => answer,
+            Either::Right(_) => match select(at_member, &mut at_coordinator).await {
+                Either::Left((answer, _)) => answer,
+                Either::Right((answer, _)) => return answer,
+            },
+        };
+        match answer {
+            Some(response) => Ok(response),
+            None => at_coordinator.await,
+        }
     }
 
     /// For a request that changes something, and so may have been carried out although no answer came.

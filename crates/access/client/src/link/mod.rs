@@ -4,6 +4,7 @@
 //! | module | owns |
 //! |---|---|
 //! | `retry` | deadlines and pauses for what is tried again |
+//! | `members` | choosing a namenode for a read that any member can answer |
 //! | `cluster` | requests to the coordinator and the other namenodes |
 //! | `datanodes` | the directory of datanodes |
 //! | `peer` | calls to one datanode, and its failure detector |
@@ -18,6 +19,7 @@ pub mod datanodes;
 pub mod errors;
 pub mod hedging;
 pub mod intake;
+pub mod members;
 pub mod paces;
 pub mod peer;
 pub mod retry;

@@ -15,37 +15,62 @@ use pactfs_types::figures::{CallKind, JobCalls};
 use crate::BenchReport;
 use crate::testbed::Testbed;
 
-/// A namenode that takes longer is left out.
-const STATUS_TIME_MAX: Duration = Duration::from_secs(5);
+/// A member is asked only twice a night, so that takes a new connection, while the analysts may still load this machine.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(10);
+const STATUS_TRIES: usize = 3;
 
 /// The parts of `coordinator_calls_per_task`.
-const COORDINATOR_CALLS: [(CallKind, &str); 7] = [
+const COORDINATOR_CALLS: [(CallKind, &str); 8] = [
     (CallKind::Scheduler, "ledger_calls_per_task"),
     (CallKind::Session, "session_calls_per_task"),
     (CallKind::Query, "query_calls_per_task"),
+    (CallKind::SideRead, "side_read_calls_per_task"),
     (CallKind::Step, "step_calls_per_task"),
     (CallKind::Tickets, "ticket_calls_per_task"),
     (CallKind::Commit, "commit_calls_per_task"),
     (CallKind::Other, "other_calls_per_task"),
 ];
 
+/// What the other members are asked: where tasks' bytes are; workers' queries, as for `data`; and schedulers' queries.
+const MEMBER_CALLS: [(CallKind, &str); 3] = [
+    (CallKind::SideRead, "member_calls_per_task"),
+    (CallKind::Query, "member_queries_per_task"),
+    (CallKind::Scheduler, "member_ledger_calls_per_task"),
+];
+
 /// Their counters at one moment.
 pub struct Reading {
     coordinator: Status,
     scheduler: SchedulerStatus,
-    calls: BTreeMap<NodeName, JobCalls>,
+    calls: MembersCalls,
+}
+
+/// `None` for a member that did not answer.
+type MembersCalls = BTreeMap<NodeName, Option<JobCalls>>;
+
+/// How much `count` has grown at all members together. `None` unless each has told it both times, with no restart between.
+fn added(before: &MembersCalls, after: &MembersCalls, count: impl Fn(&JobCalls) -> u64) -> Option<u64> {
+    let of = |calls: &MembersCalls, name| Some(count(calls.get(name)?.as_ref()?));
+    before
+        .keys()
+        .eq(after.keys())
+        .then(|| after.keys().map(|name| of(after, name)?.checked_sub(of(before, name)?)).sum())?
 }
 
 impl Reading {
     pub async fn take(testbed: &Testbed, admin: &Client) -> Result<Self> {
         let (coordinator, scheduler) = (admin.status().await?, testbed.jobs(None)?.scheduler_status().await?);
-        let ask = |name| admin.request_of_namenode(name, &Request::Status, STATUS_TIME_MAX);
-        let answers = join_all(admin.namenodes().into_iter().map(|namenode| ask(namenode.name))).await;
-        let calls = answers.into_iter().filter_map(|answer| match answer {
-            Ok(Response::Status(status)) => Some((status.from, *status.job_calls)),
-            _ => None,
-        });
-        Ok(Self { coordinator, scheduler, calls: calls.collect() })
+        let ask = async |&member: &NodeName| {
+            for _ in 0..STATUS_TRIES {
+                match admin.request_of_namenode(member, &Request::Status, STATUS_TIME_MAX).await {
+                    Ok(Response::Status(status)) => return (member, Some(*status.job_calls)),
+                    answer => eprintln!("{member} has not told its calls: {answer:?}"),
+                }
+            }
+            (member, None)
+        };
+        let calls = join_all(coordinator.members.iter().map(ask)).await.into_iter().collect();
+        Ok(Self { coordinator, scheduler, calls })
     }
 
     /// Adds what was spent since `before`, the analysts' share included. A node that was replaced meanwhile is left out.
@@ -73,16 +98,39 @@ impl Reading {
 
     /// Adds the calls that workers and schedulers have made to the namenodes, apart from their heartbeats.
     fn describe_calls(&self, before: &Self, tasks: usize, mut report: BenchReport) -> BenchReport {
-        let per_task = |count: &dyn Fn(&JobCalls) -> u64| {
-            let added = |(name, now)| count(now).checked_sub(count(before.calls.get(name)?));
-            self.calls.iter().filter_map(added).sum::<u64>() as f64 / tasks as f64
+        let now = &self.coordinator.job_calls.as_coordinator;
+        let of_kind = |calls: &BTreeMap<CallKind, u64>, kind| calls.get(&kind).copied().unwrap_or(0);
+        let at_coordinator = |kind| {
+            of_kind(now, kind).saturating_sub(of_kind(&before.coordinator.job_calls.as_coordinator, kind)) as f64
+                / tasks as f64
         };
-        report = report
-            .with("coordinator_calls_per_task", per_task(&|calls| calls.as_coordinator.values().sum()))
-            .with("member_calls_per_task", per_task(&|calls| calls.as_member.values().sum()));
+        report = report.with("coordinator_calls_per_task", now.keys().copied().map(at_coordinator).sum::<f64>());
         for (kind, name) in COORDINATOR_CALLS {
-            report = report.with(name, per_task(&|calls| calls.as_coordinator.get(&kind).copied().unwrap_or(0)));
+            report = report.with(name, at_coordinator(kind));
+        }
+        for (kind, name) in MEMBER_CALLS {
+            if let Some(calls) = added(&before.calls, &self.calls, |calls| of_kind(&calls.as_member, kind)) {
+                report = report.with(name, calls as f64 / tasks as f64);
+            }
         }
         report
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_was_not_heard_gives_no_figure_rather_than_too_low_a_one() {
+        let reading = |counts: [Option<u64>; 2]| {
+            let calls = |count| JobCalls { as_member: [(CallKind::SideRead, count)].into(), ..JobCalls::default() };
+            MembersCalls::from_iter(
+                ["nn2", "nn3"].map(|name| name.parse().unwrap()).into_iter().zip(counts.map(|it| it.map(calls))),
+            )
+        };
+        let since =
+            |after| added(&reading([Some(1), Some(5)]), &reading(after), |calls| calls.as_member.values().sum());
+        assert_eq!([[Some(3), Some(9)], [Some(3), None], [Some(3), Some(0)]].map(since), [Some(6), None, None]);
     }
 }

@@ -27,13 +27,15 @@ use crate::handover::Handover;
 use crate::log::Past;
 use crate::log::weight;
 use crate::member::Member;
+use crate::member_reads::MemberReads;
 use crate::message::Damage;
 use crate::message::{DiskReport, Fitness, PeerReport, ProbeReply};
 use crate::proposer::Election;
 use crate::rejoin_backoff::RejoinBackoff;
 use crate::starvation::Starvation;
 use crate::{
-    BATCH_BYTES_MAX, Effect, Event, LogEntry, Mark, Message, Names, Process, Recovered, Settings, Standing, Tail, View,
+    BATCH_BYTES_MAX, Effect, Epoch, Event, LogEntry, Mark, Message, Names, Process, Recovered, Settings, Standing,
+    Tail, View,
 };
 
 const STAND_DOWN_TIME: Duration = Duration::from_secs(3);
@@ -56,6 +58,8 @@ pub struct NamenodeMachine {
     cx: MachineContext,
     acceptor: Acceptor,
     member: Member,
+    /// For the last view that was installed on us, if another coordinates it.
+    member_reads: Option<MemberReads>,
     coordinator: Option<CommitCoordinator>,
     election: Election,
     detector: Detector,
@@ -79,6 +83,7 @@ impl NamenodeMachine {
         Self {
             acceptor: Acceptor::new(stored.promise.max(stored.log_epoch)),
             member: Member::new(stored),
+            member_reads: None,
             coordinator: None,
             election: Election::default(),
             detector: Detector::new(&cx),
@@ -106,6 +111,7 @@ impl NamenodeMachine {
                 self.check_reach(passed);
                 self.check_starvation(passed);
                 self.tick_coordinator(passed);
+                self.member_reads.iter_mut().for_each(|reads| reads.tick(self.acceptor.promise(), &mut self.cx));
                 self.review();
             }
             Event::Connected(name) | Event::Disconnected(name) => {
@@ -169,6 +175,39 @@ impl NamenodeMachine {
         let round = self.coordinator.as_mut()?.read(self.acceptor.promise(), &mut self.cx);
         self.receive_from_self();
         Some(round)
+    }
+
+    /// From now on in this reign, the other members may answer reads. Our store has applied `applied`.
+    pub fn let_members_read(&mut self, applied: Position) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.set_readable(applied, &mut self.cx);
+            self.receive_from_self();
+        }
+    }
+
+    /// Our store has applied the batches up to this one.
+    pub fn note_applied(&mut self, applied: Position) {
+        if self.coordinator.as_ref().is_some_and(CommitCoordinator::lets_members_read) {
+            self.let_members_read(applied);
+        }
+    }
+
+    /// The view in which we may answer reads as a member, and the last batch that they may show.
+    pub fn readable_as_member(&self) -> Option<(Epoch, Position)> {
+        let (promise, reads) = (self.acceptor.promise(), self.member_reads.as_ref()?);
+        let coordinator = self.member.follows(promise).filter(|_| reads.view().epoch == promise)?;
+        // Safety does not rest on this. Without that coordinator, reads would only wait in vain.
+        self.detector.reach(coordinator).filter(|heard| heard.report.promise <= promise)?;
+        Some((promise, reads.readable()?))
+    }
+
+    /// A read has arrived at a member. Returns the round whose [`Effect::ConfirmedAsMember`] it must wait for, and the
+    /// batch that its answer must include.
+    pub fn read_as_member(&mut self) -> Option<(u64, Position)> {
+        self.readable_as_member()?;
+        let round = self.member_reads.as_mut()?.arrive(self.acceptor.promise(), &mut self.cx);
+        self.receive_from_self();
+        Some((round, self.member.stored().length()))
     }
 
     pub fn is_member(&self) -> bool {
@@ -383,7 +422,10 @@ impl NamenodeMachine {
                 self.member.commit(epoch, decided, cx);
                 self.member.prepare(from.name, position, LogEntry { born: epoch, batch }, promise, cx);
             }
-            (Message::Commit { epoch, through }, _) => self.member.commit(epoch, through, cx),
+            (Message::Commit { epoch, through, readable }, _) => {
+                self.member.commit(epoch, through, cx);
+                self.member_reads.iter_mut().for_each(|reads| reads.hear_readable(epoch, readable));
+            }
             (Message::Confirm { epoch, round }, _) => self.acceptor.confirm(from.name, epoch, round, cx),
             (Message::Yes { epoch, through }, Some(coordinator)) => {
                 coordinator.hear_yes(from, epoch, through, promise, cx);
@@ -391,6 +433,9 @@ impl NamenodeMachine {
             (Message::Gap { epoch }, Some(coordinator)) => coordinator.hear_gap(from.name, epoch, promise, cx),
             (Message::Confirmed { epoch, round }, Some(coordinator)) => {
                 coordinator.hear_confirmed(from, epoch, round, promise, cx);
+            }
+            (Message::Confirmed { epoch, round }, None) => {
+                self.member_reads.iter_mut().for_each(|reads| reads.hear_confirmed(from, epoch, round, promise, cx));
             }
             (Message::HeardActive { epoch }, Some(coordinator)) => {
                 coordinator.hear_active_acknowledged(from.name, epoch)
@@ -451,7 +496,11 @@ impl NamenodeMachine {
             Install::First if is_member && !tail.is_some_and(|tail| self.member.install(view, &tail, &mut self.cx)) => {
                 return self.cx.send(view.coordinator, Message::No { epoch });
             }
-            Install::First => self.acceptor.accept(view),
+            Install::First => {
+                self.acceptor.accept(view);
+                let follows = is_member && view.coordinator != self.cx.me.name;
+                self.member_reads = follows.then(|| MemberReads::new(view.clone()));
+            }
             // Its disk filled, and that news was lost.
             Install::Repeated if is_member && self.member.follows(epoch).is_none() => {
                 return self.cx.send(view.coordinator, Message::No { epoch });

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use pactfs_commit::Epoch;
 use pactfs_types::{Position, Reign};
 
 #[derive(Default)]
@@ -12,6 +13,9 @@ pub struct Promises {
     pub reigns: BTreeMap<Reign, Position>,
     reads: Vec<Read>,
     pub reads_confirmed: usize,
+    /// By member, view and round: whether the read waits for every batch that was decided when it began.
+    member_reads: Vec<(char, Epoch, u64, bool)>,
+    pub member_reads_confirmed: usize,
 }
 
 struct Read {
@@ -52,6 +56,18 @@ impl Promises {
     pub fn read_began(&mut self, reign: Reign, round: u64) {
         let newest_reign = *self.reigns.keys().last().unwrap();
         self.reads.push(Read { reign, round, decided: self.decided.len(), newest_reign });
+    }
+
+    pub fn member_read_began(&mut self, member: char, epoch: Epoch, round: u64, includes: Position) {
+        let is_newest = self.reigns.keys().all(|reign| reign.0 <= epoch.counter);
+        self.member_reads.push((member, epoch, round, is_newest && includes.0 as usize >= self.decided.len()));
+    }
+
+    pub fn confirmed_as_member(&mut self, member: char, epoch: Epoch, round: u64) {
+        for (.., is_fresh) in self.member_reads.extract_if(.., |it| (it.0, it.1) == (member, epoch) && it.2 <= round) {
+            assert!(is_fresh, "S3: a member confirms a stale read");
+            self.member_reads_confirmed += 1;
+        }
     }
 
     pub fn confirmed(&mut self, reign: Reign, round: u64, applied: usize) {

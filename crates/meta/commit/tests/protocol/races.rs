@@ -419,6 +419,36 @@ fn a_coordinator_that_has_sealed_confirms_no_read_on_its_old_arbiters_word() {
 }
 
 #[test]
+fn a_member_confirms_many_reads_in_two_rounds_and_none_once_it_is_evicted() {
+    let mut world = cluster();
+    let rounds = std::rc::Rc::new(std::cell::Cell::new(0));
+    let last_round = rounds.clone();
+    world.catch(move |it| {
+        if let (Message::Confirm { round, .. }, 'c') = (&it.message, it.from()) {
+            last_round.set(*round);
+        }
+        false
+    });
+    world.read('c');
+    world.run(0.2);
+    let before = (rounds.get(), world.promises.member_reads_confirmed);
+    (0..100).for_each(|_| world.read('c'));
+    world.run(0.2);
+    let after = (before.0 + 2, before.1 + 100);
+    assert_eq!((rounds.get(), world.promises.member_reads_confirmed), after);
+
+    // This read is still unconfirmed when the others have gone on without it.
+    world.catch(|it| crosses("c", it));
+    world.read('c');
+    world.run(2.0);
+    world.append('a');
+    world.catch(|it| crosses("c", it) && !matches!(it.message, Message::Confirm { .. } | Message::Confirmed { .. }));
+    world.read('c');
+    world.run(1.0);
+    assert_eq!(world.promises.member_reads_confirmed, after.1);
+}
+
+#[test]
 fn writes_wait_when_the_arbiter_and_a_member_go_together() {
     let mut world = cluster();
     "cX".chars().for_each(|letter| world.kill(letter));

@@ -1,6 +1,6 @@
 //! Namenodes `a`, `b`, `c` and so on, arbiters `X` and `Y`, and the network between them. Every step checks S0 to S4.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use pactfs_commit::{ArbiterMachine, Effect, Epoch, Event, Message, NamenodeMachine, Names, Process, Settings, View};
@@ -157,6 +157,11 @@ impl World {
             let round = node.namenode().read().unwrap();
             self.promises.read_began(reign, round);
             self.act(letter, |_| {});
+        } else if let Machine::Namenode(namenode) = &mut node.machine
+            && let Some(((epoch, _), (round, includes))) = namenode.readable_as_member().zip(namenode.read_as_member())
+        {
+            self.promises.member_read_began(letter, epoch, round, includes);
+            self.act(letter, |_| {});
         }
     }
 
@@ -164,7 +169,8 @@ impl World {
         let node = self.nodes.iter_mut().find(|node| node.process.name.starts_with(who)).unwrap();
         action(node);
         let mut sent = Vec::new();
-        for effect in node.take_effects() {
+        let mut effects = VecDeque::from(node.take_effects());
+        while let Some(effect) = effects.pop_front() {
             match effect {
                 Effect::Send { to, message } => {
                     node.check_sent(&message);
@@ -183,15 +189,21 @@ impl World {
                     assert_eq!(node.disk.log[node.store.len()].batch, batch, "only what is on disk is applied");
                     self.promises.applied(position, &batch);
                     node.store.push(batch);
+                    node.namenode().note_applied(position);
                 }
                 Effect::Lead { reign, position, .. } => {
                     assert_eq!((node.reign, node.store.len() as u64), (None, position.0));
                     self.promises.took_over(reign, position);
                     node.reign = Some((reign, position.0));
+                    node.namenode().let_members_read(position);
                 }
                 Effect::Deposed => node.reign = None,
                 Effect::Confirmed { round } => self.promises.confirmed(node.reign.unwrap().0, round, node.store.len()),
+                Effect::ConfirmedAsMember { round } => {
+                    self.promises.confirmed_as_member(who, node.disk.log_epoch, round)
+                }
             }
+            effects.extend(node.take_effects());
         }
         for packet in sent {
             if self.lossy.is_some()

@@ -1,6 +1,6 @@
 //! The namenode's server: it listens for calls, and takes office as coordinator whenever its replica is elected.
 //!
-//! Any namenode answers some requests itself, such as `status` and side reads. It passes the rest to the
+//! Any namenode answers some requests itself, such as `status`, side reads and most queries. It passes the rest to the
 //! [`Coordinator`] if it has one, and otherwise tells the caller to look elsewhere.
 
 mod audit;
@@ -8,6 +8,8 @@ mod callers;
 mod cuts;
 mod health;
 mod job_calls;
+mod member_reads;
+mod member_state;
 mod restoring;
 mod side_reads;
 
@@ -32,6 +34,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use self::callers::Callers;
+use self::member_state::MemberState;
 use self::restoring::Restoring;
 use crate::Config;
 use crate::admission::{Applicant, ArrivalLane, Class};
@@ -89,6 +92,7 @@ struct NamenodeState {
     took_over: Notify,
     callers: Callers,
     job_calls: Mutex<JobCalls>,
+    as_member: MemberState,
     restoring: Restoring,
 }
 
@@ -123,6 +127,7 @@ impl Namenode {
             revocations,
             auditor,
             ticket_key: config.key.for_tickets(),
+            as_member: MemberState::new(&vital.host, &config),
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
@@ -212,6 +217,7 @@ impl NamenodeState {
             let (position, took) = (self.store.applied(), self.host.now() - began);
             tracing::info!(reign = %leadership.reign(), %position, ?took, "serving as coordinator");
             *self.coordinator.write() = Some(coordinator);
+            leadership.let_members_read();
             self.took_over.notify_waiters();
             leadership.deposed().await;
             tracing::info!(reign = %leadership.reign(), "deposed");
@@ -250,6 +256,10 @@ impl NamenodeState {
         }
         self.count_call(&call.peer, &call.request, lane);
         let class = Class::of(call.peer.role, &call.request, lane)?;
+        if self.coordinator.read().is_none() && call.request.suits_members() {
+            let applicant = Applicant { class, caller: &call.connection };
+            return self.answer_as_member(&call.peer, applicant, call.request).await.ok_or(Refusal::NotCoordinator);
+        }
         match call.request {
             Request::AwaitReign { after, wait_ms, list_version } => {
                 let wait = Duration::from_millis(wait_ms.into()).min(AWAIT_REIGN_TIME_MAX);

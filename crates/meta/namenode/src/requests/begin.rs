@@ -8,11 +8,12 @@ use std::sync::Arc;
 use pactfs_namespace::Transaction;
 use pactfs_types::coordinator::{Grant, Start};
 use pactfs_types::ticket::Signed;
-use pactfs_types::{Error, TxnId, User, check_name};
+use pactfs_types::{Error, TxnId, User};
 
 use super::end::expired;
 use crate::coordinator::Coordinator;
 use crate::pins::Pin;
+use crate::reading::{named_snapshot, no_such_snapshot};
 use crate::sessions::{Granted, OpenTxn, Session};
 
 /// A snapshot, as one user may read it.
@@ -83,17 +84,13 @@ impl Coordinator {
 
     /// Pins a named snapshot for `user`, or else the newest.
     pub(crate) fn pin(&self, name: Option<&str>, user: &User) -> Result<PinnedSnapshot, Error> {
-        name.map(check_name).transpose()?;
         let newest = self.pins.newest();
         let Some(name) = name else { return Ok(PinnedSnapshot { pin: newest, rechecks_rights: false }) };
-        let missing =
-            || Error::not_found(format!("there is no snapshot named {name:?}; `pactfs snapshot list` shows them"));
-        let named = newest.snapshot.view().named_pin(name).ok_or_else(missing)?;
-        named.check_open_to(user)?;
+        let (named, rechecks_rights) = named_snapshot(newest.snapshot.view(), name, user)?;
         // If it is no longer pinned, it has just been narrowed or deleted.
         let whole = if newest.snapshot.view().is_narrowed(name) { None } else { self.pins.share(named.position) };
-        let pin = whole.or_else(|| self.pins.share_narrow(named.position)).ok_or_else(missing)?;
-        Ok(PinnedSnapshot { pin, rechecks_rights: named.only_for.is_none() && !user.superuser })
+        let pin = whole.or_else(|| self.pins.share_narrow(named.position)).ok_or_else(|| no_such_snapshot(name))?;
+        Ok(PinnedSnapshot { pin, rechecks_rights })
     }
 
     /// Lets the reader of a named snapshot be judged by the newest rows, which stay whole until the pin is dropped.

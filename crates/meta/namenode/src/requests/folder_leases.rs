@@ -1,7 +1,6 @@
 //! Serving the caches of mounts: listing whole folders under [leases](crate::folder_leases), renewing those, and locating a
 //! folder's small files together.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +8,10 @@ use pactfs_namespace::{Coverage, Draft, ReadView, RowHash, Transaction};
 use pactfs_replica::Deposed;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::delegation::Delegation;
-use pactfs_types::folder_leases::{
-    FETCHED_FILES_MAX, Fetch, HolderId, List, ListedFolder, LocatedFile, Request, Response, Source,
-};
-use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
-use pactfs_types::open_files::OpenAccess;
+use pactfs_types::folder_leases::{Fetch, HolderId, List, ListedFolder, LocatedFile, Request, Response, Source};
+use pactfs_types::op::{Detail, Stat};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Format, FsPath, Identity, User, check_name};
+use pactfs_types::{Error, Format, Identity, User};
 
 use super::begin::PinnedSnapshot;
 use super::require_client;
@@ -24,14 +20,12 @@ use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::folder_leases::Rights;
 use crate::pins::Pin;
+use crate::reading::{list_tree, located_file, open_and_locate, paths_to_fetch};
 use crate::rights::rights_of;
 
 /// Less than the time after which a client sends a request again.
 const LISTENING_TIME: Duration = Duration::from_millis(2500);
 const TIDYING_GAP: Duration = Duration::from_secs(1);
-/// With these two, one request keeps its thread for a few milliseconds.
-const NAMES_AHEAD_MAX: u32 = 2048;
-const FETCH_ROWS_MAX: usize = 16_384;
 
 /// A query that has been admitted.
 struct Reading {
@@ -179,48 +173,19 @@ impl Coordinator {
         &self,
         peer: &Identity,
         applicant: Applicant<'_>,
-        Fetch { as_user, at, folder, names }: Fetch,
+        Fetch { as_user, at, folder, names, .. }: Fetch,
     ) -> Result<Vec<Option<LocatedFile>>, Refusal> {
-        if names.len() > FETCHED_FILES_MAX {
-            return Err(Error::invalid(format!("at most {FETCHED_FILES_MAX} files are fetched together")).into());
-        }
-        let paths = names.iter().map(|name| check_name(name).and_then(|()| folder.join(name)));
-        let paths = paths.collect::<Result<Vec<_>, _>>()?;
+        let paths = paths_to_fetch(&folder, &names)?;
         self.leadership.confirm_for_client().await?;
         let Reading { mut transaction, pin: _pin, _permit } =
             self.begin_reading(peer, applicant, as_user.as_ref(), at.as_deref()).await?;
         let requester = Requester { peer, txn: None, snapshot: at.as_deref() };
-        let (mut results, mut budget) = (Vec::new(), FETCH_ROWS_MAX);
-        for path in &paths {
-            let is_opened = results.is_empty();
-            let step = [
-                Op::Stat { path: path.clone(), follow: false },
-                Op::Open { path: path.clone(), access: OpenAccess { read: true, write: false }, leases: false },
-                Op::Locate { path: path.clone(), offset: 0, length: pactfs_types::op::FILE_BYTES_MAX },
-            ];
-            let ran = (is_opened || transaction.is_public(path)).then(|| transaction.run_within(&step, &mut budget));
-            if let Some(None) = ran {
-                break;
-            }
-            results.push(ran.flatten().unwrap_or(Ok(Vec::new())));
-            if is_opened {
-                self.auditor.note_steps(requester, &mut transaction);
-            }
-        }
-        transaction.trace.mark_reads_prefetched();
-        self.auditor.note_steps(requester, &mut transaction);
+        let mut results = open_and_locate(&mut transaction, &paths, &self.auditor, requester);
         if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
         self.add_tickets(peer, &mut results);
-        results.resize(paths.len(), Ok(Vec::new()));
-        let file = |answers: Vec<Answer>| match <[Answer; 3]>::try_from(answers) {
-            Ok([Answer::Stat(stat), Answer::Path(handle), Answer::Located(located)]) => {
-                Some(LocatedFile { stat, handle, located })
-            }
-            _ => None,
-        };
-        Ok(results.into_iter().map(|result| file(result.ok()?)).collect())
+        Ok(results.into_iter().map(located_file).collect())
     }
 
     /// As [`Self::change`], for a change to these `rights`. It first recalls the leases that were taken with them.
@@ -254,34 +219,4 @@ impl Coordinator {
             }
         }
     }
-}
-
-/// The folder at `top`, and then those below it, breadth first, for as long as `names_ahead` lasts.
-fn list_tree(
-    transaction: &mut Transaction,
-    top: FsPath,
-    names_max: u32,
-    names_ahead: u32,
-    detail: Detail,
-    is_quiet: impl Fn(&Stat) -> bool,
-) -> Vec<(ListedFolder, Coverage)> {
-    let (mut listed, mut queue) = (Vec::new(), VecDeque::from([top.without_final_slash()]));
-    let (mut limit, mut ahead) = (names_max.clamp(1, PAGE_MAX), names_ahead.min(NAMES_AHEAD_MAX));
-    let mut is_top = true;
-    while let Some(path) = queue.pop_front().filter(|_| limit > 0) {
-        // Following its path costs about as much as listing that many names, and finding it too large as much as a quarter of them.
-        let mut cost = path.names().count() as u32 + 1;
-        match transaction.list_for_cache(&path, limit, detail, &is_quiet) {
-            Some((folder, coverage)) => {
-                let below = folder.entries.iter().filter(|it| it.entry.kind == Kind::Dir && it.may_read);
-                queue.extend(below.filter_map(|it| path.join(&it.entry.name).ok()));
-                cost += folder.entries.len() as u32;
-                listed.push((folder, coverage));
-            }
-            None => cost += limit / 4,
-        }
-        ahead = ahead.saturating_sub(if std::mem::take(&mut is_top) { 0 } else { cost });
-        limit = ahead;
-    }
-    listed
 }

@@ -17,7 +17,7 @@ mod namenodes;
 mod query;
 mod quotas;
 mod retry;
-mod steps;
+pub(crate) mod steps;
 mod tickets;
 
 use pactfs_net::Call;
@@ -193,7 +193,7 @@ impl Coordinator {
 }
 
 /// Refuses the roles that run no transactions.
-fn require_client(peer: &Identity) -> Result<(), Error> {
+pub(crate) fn require_client(peer: &Identity) -> Result<(), Error> {
     match peer.role {
         Role::Namenode | Role::Arbiter | Role::Datanode => Err(may_not(peer)),
         _ => Ok(()),

@@ -1,13 +1,13 @@
 //! Read-only queries: steps that run on one snapshot, in one request, with no transaction to open or commit.
 //!
 //! A query is linearizable, because its answer waits until the replica has confirmed that no other coordinator had
-//! taken over when the query arrived.
+//! taken over when the query arrived. The other members answer queries too, in `node/member_reads.rs`.
 
 use futures::future::join;
 use pactfs_namespace::{ReadView, Transaction};
 use pactfs_types::coordinator::{Refusal, Response};
 use pactfs_types::delegation::Delegation;
-use pactfs_types::op::{Answer, Op, Step};
+use pactfs_types::op::{Answer, Step};
 use pactfs_types::{Error, Identity, Role};
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use super::steps::{StepsRun, check_count, run_briefly};
 use crate::admission::Applicant;
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
+use crate::reading::has_small_answer;
 use crate::rights::rights_of;
 
 impl Coordinator {
@@ -37,10 +38,7 @@ impl Coordinator {
         };
         self.revocations.check_user(&user)?;
         check_count(&steps)?;
-        let is_small = |op: &Op| matches!(op, Op::Stat { .. } | Op::Expect { .. });
-        let has_small_answer =
-            steps.len() <= 2 && steps.iter().all(|step| step.len() <= 2 && step.iter().all(is_small));
-        // Such a one is as cheap to answer as to queue.
+        let has_small_answer = has_small_answer(&steps);
         let mut permit = match has_small_answer {
             true => None,
             false => Some(self.read_admission.admit(applicant, &user.name).await?),

@@ -100,7 +100,7 @@ pub(crate) fn run_briefly(transaction: &mut Transaction, steps: &[Step], read_on
 
 /// Runs the steps after those that have `results`, for as long as `budget` lasts. What is refused here depends only on
 /// the steps and the snapshot, so a replay refuses the same.
-fn run_within(
+pub(crate) fn run_within(
     mut budget: usize,
     transaction: &mut Transaction,
     steps: &[Step],

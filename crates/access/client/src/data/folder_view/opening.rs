@@ -131,7 +131,8 @@ impl FolderView {
     async fn fetch(self: Arc<Self>, folder: FsPath, wanted: Vec<Wanted>) -> Result<()> {
         let (asked_at, names) = (self.now(), wanted.iter().map(|it| it.name.clone()).collect());
         let at = self.cache.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
-        let request = Fetch { as_user: self.delegation.clone(), at, folder: folder.clone(), names };
+        let ticket = self.plane.side_reader.fresh_ticket();
+        let request = Fetch { as_user: self.delegation.clone(), at, folder: folder.clone(), names, ticket };
         let Response::Files(files) = self.cache.ask(Request::Fetch(request)).await? else { return Err(unexpected()) };
 
         let (mut plan, mut rooms, mut handles) = (ReadPlan::new(ROUND_BYTES_MAX), Vec::new(), Vec::new());

@@ -105,7 +105,8 @@ impl FolderCache {
     }
 
     pub(in crate::data) async fn ask(&self, request: Request) -> Result<Response> {
-        match self.cluster.ask(&coordinator::Request::Folders(Box::new(request))).await? {
+        let as_user = self.snapshot.as_ref().and_then(|snapshot| snapshot.as_user.as_ref());
+        match self.cluster.read(&coordinator::Request::Folders(Box::new(request)), as_user).await? {
             coordinator::Response::Folders(response) => Ok(response),
             _ => Err(unexpected()),
         }
@@ -160,8 +161,8 @@ impl FolderCache {
 
     async fn renew_rights(&self, snapshot: &CachedSnapshot, renewal: Renewal) -> Result<()> {
         let request = coordinator::Request::Accounts(accounts::Request::WhoAmI(snapshot.as_user.clone()));
-        let coordinator::Response::Accounts(accounts::Response::User(rights)) = self.cluster.ask(&request).await?
-        else {
+        let answer = self.cluster.read(&request, snapshot.as_user.as_ref()).await?;
+        let coordinator::Response::Accounts(accounts::Response::User(rights)) = answer else {
             return Err(unexpected());
         };
         let tenure = &mut self.lock().tenure;

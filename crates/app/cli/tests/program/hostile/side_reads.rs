@@ -86,6 +86,26 @@ async fn a_read_of_which_the_coordinator_never_hears_is_in_the_audit_log() {
 }
 
 #[tokio::test]
+async fn a_query_that_a_member_refuses_is_in_the_audit_log() {
+    let target = Target::new();
+    let eve = target.peer(Role::User, "eve");
+    let other = if target.coordinator == "nn1" { "nn2" } else { "nn1" };
+    let channel = target.channel::<CoordinatorProtocol>(&eve.network, other);
+    let steps = vec![vec![Op::ReadXattrs { path: path("/kept/f") }]];
+    let query = Request::Query { as_user: None, at: None, steps };
+    let asking = async {
+        loop {
+            match channel.call(&query, LONG).await.unwrap() {
+                Ok(Response::Results(mut results)) => return results.remove(0),
+                _ => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(LONG, asking).await.unwrap().unwrap_err().kind, ErrorKind::Denied);
+    assert!(!crate::audit::audited(&target.cluster, "--user eve --path /kept/f", &["action"]).is_empty());
+}
+
+#[tokio::test]
 async fn it_takes_no_forged_or_stolen_grant_or_ticket() {
     let target = Target::new();
     target.cluster.put("/public", b"public");

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use pactfs_client::{Client, Options};
 use pactfs_cluster::ClusterShape;
 use pactfs_types::Role;
+use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::figures::CallKind;
 use rustix::process::Signal;
 
@@ -69,8 +70,15 @@ fn one_worker() -> Option<(Cluster, tempfile::TempDir)> {
 fn reads_during(cluster: &Cluster, script: &str) -> u64 {
     let count = async || {
         let client = Client::connect(&cluster.client_config().unwrap(), Options::default()).unwrap();
-        let calls = client.status().await.unwrap().job_calls.as_coordinator;
-        [CallKind::Query, CallKind::Other].iter().filter_map(|kind| calls.get(kind)).sum::<u64>()
+        let mut count = 0;
+        for answer in client.request_of_each_namenode(&Request::Status).await {
+            let Ok(Response::Status(status)) = answer else { panic!("{answer:?}") };
+            let calls = status.job_calls.as_coordinator.into_iter().chain(status.job_calls.as_member);
+            let reads =
+                calls.filter(|(kind, _)| matches!(kind, CallKind::Query | CallKind::SideRead | CallKind::Other));
+            count += reads.map(|(_, calls)| calls).sum::<u64>();
+        }
+        count
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let before = runtime.block_on(count());
