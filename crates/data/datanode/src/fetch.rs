@@ -1,7 +1,7 @@
 //! Pull-based replication: a datanode makes a copy out of other datanodes' copies, for repair and for compaction.
 //!
 //! Each piece is tried at each of its holders in turn, and then chunk by chunk, so two copies that are corrupt in
-//! different places can still yield a good one, even on a datanode that holds one of them. Only a few pieces are in
+//! different places can still yield a good one, even on a datanode that holds one of them. Only a few MiB are in
 //! memory at a time, whatever the block's size.
 //!
 //! Repair passes chunks on as they are stored. Compaction cuts across them, so it decompresses and compresses anew.
@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use pactfs_coding::Cell;
 use pactfs_compression::StoredChunks;
@@ -30,6 +30,8 @@ use crate::peers::Peers;
 use crate::store::{BlockPart, BlockStore, WholeBlock};
 
 const PIECES_IN_FLIGHT: usize = 4;
+/// Compaction makes this much of a new block at a time, and reads each chunk of its sources once for that.
+const WINDOW_BYTES: u32 = 8 * PART_BYTES;
 
 /// How often the store is told that more parts are on their way.
 const REMINDER_GAP: Duration = Duration::from_secs(1);
@@ -52,7 +54,8 @@ pub struct Fetcher {
 struct FetchPiece {
     source: usize,
     range: Range<u32>,
-    zeros_after: u32,
+    /// Where it goes in the new block.
+    offset: u32,
 }
 
 impl Fetcher {
@@ -90,31 +93,26 @@ impl Fetcher {
             }
         }
         let (whole, pieces) = plan(&fetch).ok_or("the order's ranges lie outside their sources, or make no block")?;
-        // A fragmented file has thousands of pieces in one chunk, which is read once for those in a row.
-        let chunks_of = |piece: &FetchPiece| (piece.source, checksum::whole_chunks(piece.range.clone(), u32::MAX));
-        let groups = Vec::from_iter(pieces.chunk_by(|a, b| chunks_of(a) == chunks_of(b)).map(<[_]>::to_vec));
-        let read = |group: Vec<FetchPiece>| async move {
-            let chunks = self.read_piece(order, group[0].source, group[0].range.clone()).await;
-            chunks.map(|chunks| (chunks, group))
-        };
-        let mut groups = stream::iter(groups).map(read).buffered(PIECES_IN_FLIGHT);
-        let (mut offset, mut gathered) = (0, BytesMut::new());
-        while let Some(group) = groups.next().await {
-            let (chunks, pieces) = group?;
-            if fetch.checksum.is_some() {
-                if let Some(copy) = self.put(whole, &chunks).await? {
+        if fetch.checksum.is_some() {
+            let read = |piece: FetchPiece| self.read_piece(order, piece.source, piece.range);
+            let mut parts = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT);
+            while let Some(part) = parts.next().await {
+                if let Some(copy) = self.put(whole, &part?).await? {
                     return Ok(copy);
                 }
-                continue;
             }
-            gathered = self.gather(gathered, chunks, pieces).await?;
-            while offset < whole.bytes && gathered.len() >= whole.part_bytes(offset) as usize {
-                let data = gathered.split_to(whole.part_bytes(offset) as usize).freeze();
-                let part = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
-                if let Some(copy) = self.put(whole, &part).await? {
-                    return Ok(copy);
+        } else {
+            for start in (0..whole.bytes).step_by(WINDOW_BYTES as usize) {
+                let window = start..whole.bytes.min(start + WINDOW_BYTES);
+                let [first, end] = [window.start, window.end].map(|at| pieces.partition_point(|it| it.offset < at));
+                let mut gathered = self.gather(order, window.clone(), pieces[first..end].to_vec()).await?;
+                for offset in window.step_by(PART_BYTES as usize) {
+                    let data = gathered.split_to(whole.part_bytes(offset) as usize).freeze();
+                    let part = self.host.blocking(move || StoredChunks::compress(whole.block, offset, data)).await;
+                    if let Some(copy) = self.put(whole, &part).await? {
+                        return Ok(copy);
+                    }
                 }
-                offset += PART_BYTES;
             }
         }
         Err("the first parts were thrown away".to_owned())
@@ -134,23 +132,26 @@ impl Fetcher {
         }
     }
 
-    /// Adds `pieces` of a block, out of the `chunks` that hold them.
-    async fn gather(
-        &self,
-        mut gathered: BytesMut,
-        chunks: StoredChunks,
-        pieces: Vec<FetchPiece>,
-    ) -> Result<BytesMut, String> {
-        let is_quick = !chunks.is_compressed() || chunks.table().len() <= 2;
-        let add = move || {
-            let data = chunks.decompress().ok_or("the writer of a source stored chunks that do not decompress")?;
-            for FetchPiece { range, zeros_after, .. } in pieces {
-                gathered.extend_from_slice(&data[(range.start - chunks.range().start) as usize..][..range.len()]);
-                gathered.put_bytes(0, zeros_after as usize);
-            }
-            Ok(gathered)
+    /// The bytes of a `window` of the new block, in which `pieces` lie. The rest of it is zeros.
+    async fn gather(&self, order: &Order, window: Range<u32>, pieces: Vec<FetchPiece>) -> Result<BytesMut, String> {
+        let read = |(range, pieces): (Range<u32>, Vec<FetchPiece>)| async move {
+            let chunks = self.read_piece(order, pieces[0].source, range).await?;
+            let (start, is_quick) = (chunks.range().start, !chunks.is_compressed() || chunks.table().len() <= 2);
+            let data =
+                if is_quick { chunks.decompress() } else { self.host.blocking(move || chunks.decompress()).await };
+            let data = data.ok_or("the writer of a source stored chunks that do not decompress")?;
+            Ok::<_, String>((start, data, pieces))
         };
-        if is_quick { add() } else { self.host.blocking(add).await }
+        let mut reads = stream::iter(group_by_chunks(pieces)).map(read).buffer_unordered(PIECES_IN_FLIGHT);
+        let mut gathered = BytesMut::zeroed(window.len());
+        while let Some(read) = reads.next().await {
+            let (start, data, pieces) = read?;
+            for FetchPiece { range, offset, .. } in pieces {
+                let bytes = &data[(range.start - start) as usize..][..range.len()];
+                gathered[(offset - window.start) as usize..][..bytes.len()].copy_from_slice(bytes);
+            }
+        }
+        Ok(gathered)
     }
 
     /// The whole chunks that hold `range`.
@@ -231,7 +232,29 @@ impl Fetcher {
     }
 }
 
-/// Cuts the ranges into pieces, none of which, but for its zeros, straddles two parts of the new block.
+/// Groups the pieces that lie in the same or in neighbouring chunks of a source, each group after the range that holds it.
+/// The pieces of a patched file alternate between sources, and thousands of them may lie in one chunk.
+fn group_by_chunks(mut pieces: Vec<FetchPiece>) -> Vec<(Range<u32>, Vec<FetchPiece>)> {
+    pieces.sort_unstable_by_key(|piece| (piece.source, piece.range.start));
+    let mut groups: Vec<(Range<u32>, Vec<FetchPiece>)> = Vec::new();
+    for piece in pieces {
+        match groups.last_mut() {
+            Some((range, group))
+                if group[0].source == piece.source
+                    && piece.range.start
+                        < range.end.next_multiple_of(checksum::CHUNK_BYTES) + checksum::CHUNK_BYTES
+                    && piece.range.end - range.start <= PART_BYTES =>
+            {
+                range.end = range.end.max(piece.range.end);
+                group.push(piece);
+            }
+            _ => groups.push((piece.range.clone(), vec![piece])),
+        }
+    }
+    groups
+}
+
+/// Cuts the ranges into pieces, none of which straddles two parts of the new block.
 fn plan(fetch: &Fetch) -> Option<(WholeBlock, Vec<FetchPiece>)> {
     let (mut pieces, mut bytes) = (Vec::new(), 0);
     for range in &fetch.ranges {
@@ -246,11 +269,25 @@ fn plan(fetch: &Fetch) -> Option<(WholeBlock, Vec<FetchPiece>)> {
         }
         while start < end {
             let length = (end - start).min(PART_BYTES - bytes % PART_BYTES);
-            let zeros_after = if start + length == end { range.zeros_after } else { 0 };
-            pieces.push(FetchPiece { source, range: start..start + length, zeros_after });
+            pieces.push(FetchPiece { source, range: start..start + length, offset: bytes });
             start += length;
-            bytes += length + zeros_after;
+            bytes += length;
         }
+        bytes += range.zeros_after;
     }
     (bytes > 0).then_some((WholeBlock { block: fetch.block, bytes, checksum: fetch.checksum, fragment: None }, pieces))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_that_alternate_between_two_sources_take_one_read_of_each() {
+        let piece =
+            |nth: u32| FetchPiece { source: nth as usize % 2, range: nth * 50..nth * 50 + 40, offset: nth * 40 };
+        let groups = group_by_chunks((0..20_000).map(piece).collect());
+        let reads = groups.into_iter().map(|(range, pieces)| (range, pieces.len()));
+        assert_eq!(Vec::from_iter(reads), [(0..999_940, 10_000), (50..999_990, 10_000)]);
+    }
 }
