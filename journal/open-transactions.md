@@ -66,7 +66,7 @@ A later profile gave two thirds of the sequencer's time to seeks in the store: o
 | change | all commit in, s | another user's longest commit, s |
 |---|---|---|
 | Holes are cached, and four threads share the seeks. Compaction checks a run in one scan, and its impatient rounds get a tenth of the time. We did not time these apart. | stopped after 435, near its end | |
-| Those, and the commits that wait go [file by file](../crates/meta/namenode/src/elevator.rs). This build also has the [thread cache](metadata-rates.md#a-third-look). | **302** | 6.0 |
+| Those, and the commits that wait go file by file, an order that [patch rows](patch-rows.md) later made needless. This build also has the [thread cache](metadata-rates.md#a-third-look). | **302** | 6.0 |
 | the same, with the machine to itself | **185** | 1.7 |
 
 After the first the sequencer was busy for a third of the time, and the store was braked for nine tenths. A flush took 13 s for 600,000 rows, since they lay all over 40 files and most had a page to themselves.

@@ -68,6 +68,7 @@ mod world;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use pactfs_namespace::Thresholds;
 use parking_lot::Mutex;
 
 use crate::dice::Dice;
@@ -83,8 +84,20 @@ pub fn run(seed: u64) -> RunReport {
 
 /// As [`run`], but its small files are truncated and copied in the ways that only huge ones otherwise are.
 pub fn run_scattered(seed: u64) -> RunReport {
-    let world = World::adjusted(seed, |knobs| knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST);
+    let world = World::adjusted(seed, |knobs| knobs.namenode.thresholds = Thresholds::LEAST);
     tracing::debug!("{:?}", world.knobs);
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], but every overwrite is a patch, and commits soon have to wait for folding. Some seeds keep files open too.
+pub fn run_patched(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        knobs.has_open_files = seed.is_multiple_of(3);
+        let others = if seed.is_multiple_of(2) { Thresholds::USUAL } else { Thresholds::LEAST };
+        knobs.namenode.thresholds = Thresholds { patched_ranges_min: 1, unfolded_writes_max: 256, ..others };
+    });
+    tracing::debug!("{:?}", world.knobs);
+    world.host.detach(story::count_patches(world.clone()));
     world.run(story::tell(world.clone()))
 }
 
@@ -110,7 +123,7 @@ pub fn run_open_files(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| {
         knobs.has_open_files = true;
         if seed.is_multiple_of(3) {
-            knobs.namenode.thresholds = pactfs_namespace::Thresholds::LEAST;
+            knobs.namenode.thresholds = Thresholds::LEAST;
         }
     });
     tracing::debug!("{:?}", world.knobs);

@@ -36,6 +36,11 @@ struct Arguments {
     /// Begin an era at every truncation, and stage every copy, as if all files had very many pieces.
     #[arg(long, conflicts_with = "jobs")]
     scattered: bool,
+    // Reaches patches and their folding, which few of the other seeds' small commits do. Off, so that those seeds run with the usual
+    // thresholds. Turn it on after a change to writing, reading or compacting files. See journal/patch-rows.md.
+    /// Store every overwrite as a patch, and make commits wait for folding after a few.
+    #[arg(long, conflicts_with = "jobs")]
+    patched: bool,
     // Reaches the waits and evictions that otherwise take gigabytes of open transactions. Off, so that the other seeds
     // run as they always did. Turn it on after a change to replay or to the budget. See journal/open-transactions.md.
     /// Give the coordinator memory for only a few transactions.
@@ -99,6 +104,7 @@ fn main() -> ExitCode {
         Arguments { members: true, .. } => pactfs_sim::run_members,
         Arguments { reads: true, .. } => pactfs_sim::run_reads,
         Arguments { scattered: true, .. } => pactfs_sim::run_scattered,
+        Arguments { patched: true, .. } => pactfs_sim::run_patched,
         Arguments { cramped: true, .. } => pactfs_sim::run_cramped,
         Arguments { streams: true, .. } => pactfs_sim::run_streams,
         Arguments { coding: true, .. } => pactfs_sim::run_coding,

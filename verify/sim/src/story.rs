@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use pactfs_client::{Client, TO_THE_END};
+use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{Outcome, Request, Response};
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, FsPath, NodeName, Role, block_manager};
@@ -67,6 +68,7 @@ pub async fn tell(world: Arc<World>) -> StoryVerdict {
         story.replace_every_disk().await?;
     }
     user.close().await;
+    story.within(REST_TIME, "all patches are folded", || async { check_folded(world) }).await?;
     story.within(REST_TIME, "the blocks come to rest", || async { world.check_blocks_at_rest() }).await?;
     story.within(REST_TIME, "fsck finds nothing amiss", || story.is_sound()).await?;
     story.within(RESUME_TIME, "the replicas agree", || async { world.check_replicas_agree() }).await?;
@@ -80,6 +82,22 @@ pub async fn tell(world: Arc<World>) -> StoryVerdict {
         story.restart_without_the_retired().await?;
     }
     Ok(())
+}
+
+fn check_folded(world: &World) -> StoryVerdict {
+    ReadView::newest(&world.decided_rows()).patched_files(None).next().map_or(Ok(()), |file| Err(format!("{file:?}")))
+}
+
+/// Counts the states in which it finds patched files, so that a test can tell that its seeds reach them.
+pub async fn count_patches(world: Arc<World>) {
+    loop {
+        world.host.sleep(LOOK_EVERY).await;
+        for file in ReadView::newest(&world.decided_rows()).patched_files(None) {
+            let states =
+                [("patched files", true), ("urgent folds", file.is_urgent), ("folds under way", file.is_folding)];
+            states.into_iter().filter(|(_, holds)| *holds).for_each(|(what, _)| world.count(what));
+        }
+    }
 }
 
 pub async fn tell_of_jobs(world: Arc<World>) -> StoryVerdict {

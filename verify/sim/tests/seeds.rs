@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use pactfs_sim::{
     EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_leases, run_members,
-    run_open_files, run_reads, run_scattered, run_streams,
+    run_open_files, run_patched, run_reads, run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -12,6 +12,7 @@ const SEEDS: u64 = 450;
 const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
+const PATCHED_SEEDS: u64 = 80;
 const MEMBER_SEEDS: u64 = 40;
 const CRAMPED_SEEDS: u64 = 60;
 const CODING_SEEDS: u64 = 80;
@@ -60,6 +61,21 @@ fn and_if_every_truncation_begins_an_era_and_every_copy_is_staged() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn and_if_every_overwrite_is_a_patch() {
+    let (mut tally, mut failures) = (EventCounts::new(), Vec::new());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    run_all(run_patched, 0..PATCHED_SEEDS, threads, |run| {
+        tally.extend(run.tally);
+        failures.extend(run.verdict.err().map(|why| format!("seed {}: {why}", run.seed)));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    for what in ["patched files", "urgent folds", "folds under way"] {
+        assert!(tally.contains_key(what), "no {what}: {tally:#?}");
+    }
 }
 
 #[test]

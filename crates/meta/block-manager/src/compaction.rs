@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use pactfs_namespace::{ExtentRun, Fragmented, Holes, ReadView};
+use pactfs_namespace::{Draft, ExtentRun, Fragmented, Holes, NewBlock, ReadView};
 use pactfs_types::block_manager::{Fetch, SourceRange};
-use pactfs_types::{BlockId, NodeName, Position};
+use pactfs_types::{BlockId, NodeName, Position, TxnId};
 
 use crate::bad_copies::BadCopies;
 use crate::coding::planner::CodingPlanner;
@@ -26,7 +26,7 @@ use crate::{placement, receipts};
 const FILES_AT_ONCE: usize = 4;
 const RUNS_AT_ONCE: usize = 16;
 /// Compaction yields to commits if they keep the sequencer at work for this share of the time.
-const BUSY_SHARE: f64 = 0.1;
+pub const BUSY_SHARE: f64 = 0.1;
 /// In one of this many rounds it yields to nobody, and compacts even a file that is never left alone.
 const IMPATIENT_ROUNDS: u32 = 12;
 /// But such rounds take at most about this share of the time. Each may rewrite millions of extents that the last one did.
@@ -70,7 +70,9 @@ impl Compactor {
             let mut files: Vec<_> =
                 self.context.view().fragmented_files(after).take(self.context.config.page).collect();
             after = files.get(self.context.config.page - 1).map(|last| last.file);
-            files.retain(|file| file.queued <= quiet_since);
+            // The end of a fold queues its file again.
+            let can_go = |file| self.context.view().base(file).is_none_or(|base| is_impatient || !base.has_patches);
+            files.retain(|file| file.queued <= quiet_since && can_go(file.file));
             let compact = |file| self.compact_file(file, is_impatient);
             stream::iter(files).for_each_concurrent(FILES_AT_ONCE, compact).await;
             if after.is_none() {
@@ -100,7 +102,7 @@ impl Compactor {
                 let plan = self.context.host.blocking(plan).await;
                 next = plan.next;
                 all_rewritten &= !plan.has_young_holes;
-                rewrites.extend(plan.run.map(|run| self.rewrite(run)));
+                rewrites.extend(plan.run.map(|run| self.compact_run(run)));
             } else {
                 all_rewritten &= rewrites.next().await == Some(true);
             }
@@ -110,18 +112,27 @@ impl Compactor {
         }
     }
 
-    async fn rewrite(self: &Arc<Self>, run: ExtentRun) -> bool {
+    async fn compact_run(self: &Arc<Self>, run: ExtentRun) -> bool {
+        // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
+        let oldest_snapshot = self.context.coordinator.oldest_snapshot();
+        self.rewrite(run, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
+    }
+
+    /// Has a run stored as one block, which `swap` is to put in its place. Returns whether both succeeded.
+    pub async fn rewrite(
+        self: &Arc<Self>,
+        run: ExtentRun,
+        swap: impl FnOnce(&mut Draft, &ExtentRun, TxnId, &NewBlock) -> bool + Send + 'static,
+    ) -> bool {
         let Ok(txn) = self.context.sequence(self, |this, draft| this.transactions.begin_gathering(draft)).await else {
             return false;
         };
         self.gather(BlockId { txn, index: 0 }, &run).await;
-        // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
-        let oldest_snapshot = self.context.coordinator.oldest_snapshot();
         let swap = self.context.sequence(self, move |this, draft| {
             let receipts = this.transactions.gathered(txn);
             let block = receipts::judge(&this.registry.read(), &this.bad_copies, &receipts);
             let block = block.filter(|new| this.keeps_spread(draft.view(), &run, new.copies.iter().map(|copy| copy.0)));
-            block.is_some_and(|block| draft.compact(&run, txn, &block, oldest_snapshot))
+            block.is_some_and(|block| swap(draft, &run, txn, &block))
         });
         let swapped = swap.await;
         // Verdicts read the end inside the sequencer, so one that sees it comes after the swap, if there ever is one.

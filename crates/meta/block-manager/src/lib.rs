@@ -34,7 +34,7 @@
 //! | `verdicts` | what becomes of each copy that is reported, and so every deletion |
 //! | `inventory`, `census`, `measuring` | comparing disks with rows; the figures of `pactfs status`; the disk that blocks take |
 //! | `news`, `reports` | the dialogue with each datanode |
-//! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `compaction`, `conversion` | the background passes |
+//! | `sweep`, `repair`, `spread`, `rebalance`, `levelling`, `maintenance`, `room`, `evacuation`, `folding`, `compaction`, `conversion` | the background passes |
 //! | `fsck`, `losses`, `forgetting`, `keepers`, `survey`, `admin` | administrators' requests, such as whether a disk may be wiped, or taken |
 //! | `unreadable` | letting datanodes remove the segments that they cannot read |
 
@@ -50,6 +50,7 @@ mod copier;
 mod evacuation;
 mod failed_targets;
 mod fetches;
+mod folding;
 mod forgetting;
 mod fsck;
 mod health;
@@ -177,7 +178,7 @@ pub struct BlockManager {
     reports: Arc<Reports>,
     admin: Arc<Admin>,
     measurer: Arc<Measurer>,
-    _passes: [Task; 12],
+    _passes: [Task; 13],
 }
 
 impl BlockManager {
@@ -219,6 +220,9 @@ impl BlockManager {
         let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, keepers, awaited_work);
         let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
+        let compactor =
+            part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks);
+
         let host = &context.host;
         let _passes = [
             host.spawn(registry.clone().detect_failures()),
@@ -231,10 +235,8 @@ impl BlockManager {
             host.spawn(
                 part!(Evacuator: context, registry, bad_copies, copier, reclaimer, rebalancer, census, rollbacks).run(),
             ),
-            host.spawn(
-                part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks)
-                    .run(),
-            ),
+            host.spawn(compactor.clone().run()),
+            host.spawn(compactor.fold_forever()),
             host.spawn(census.clone().run()),
             host.spawn(converter.clone().run()),
             host.spawn(part!(SegmentDiscarder: context, registry, rollbacks, reports, surveyor).run()),

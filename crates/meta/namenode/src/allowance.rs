@@ -17,14 +17,15 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
-use crate::elevator::Elevator;
-
 /// About 5 MiB of disk: enough for 6,000 commands, or a million transactions in one session.
 const RESERVE_ROWS_MAX: usize = 20_000;
 
 /// Beyond those, one at a time with this gap. That adds fewer in the time for which rows are kept than there are slow ones.
 const SLOW_ROW_GAP: Duration = Duration::from_secs(1);
 const SLOW_ROWS_MAX: usize = 10_000;
+
+/// Another user waits some milliseconds for so many in patches, and up to 0.2 s if they become extents.
+pub(crate) const SCATTERED_WRITES_MAX: usize = 32_768;
 
 /// Each request that leaves the queue for a file's lease wakes all the others.
 const LEASE_REQUESTS_MAX: usize = 1024;
@@ -42,7 +43,8 @@ pub(crate) struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     pub bookkeeping: Arc<Semaphore>,
     pub long_commits: Arc<Semaphore>,
-    pub scattered_writes: Arc<Elevator>,
+    /// A permit for each write of the user's large commits that are under way.
+    pub scattered_writes: Arc<Semaphore>,
     pub lease_requests: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
@@ -57,7 +59,7 @@ impl Allowance {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
-            scattered_writes: Arc::default(),
+            scattered_writes: Arc::new(Semaphore::new(SCATTERED_WRITES_MAX)),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
             next_slow_row: Instant::default(),

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use pactfs_namespace::Draft;
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::{Identity, InodeId, User};
+use pactfs_types::{Identity, User};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, SCATTERED_WRITES_MAX};
 use crate::coordinator::Coordinator;
-use crate::elevator::Ride;
 use crate::sessions::Session;
 
 /// About what a session's row takes, or one of outcomes.
@@ -48,8 +47,9 @@ impl Coordinator {
     }
 
     /// Admission counts commits, and cannot know that one has thousands of writes.
-    pub(crate) async fn admit_scattered_writes(&self, user: &User, file: Option<InodeId>, writes: usize) -> Ride {
-        self.with_allowance(&user.name, |it| it.scattered_writes.clone()).admit(file, writes).await
+    pub(crate) async fn admit_scattered_writes(&self, user: &User, writes: usize) -> OwnedSemaphorePermit {
+        let permits = self.with_allowance(&user.name, |it| it.scattered_writes.clone());
+        permits.acquire_many_owned(writes.min(SCATTERED_WRITES_MAX) as u32).await.expect("never closed")
     }
 
     pub(crate) fn admit_lease_request(&self, user: &str) -> Result<OwnedSemaphorePermit, Refusal> {

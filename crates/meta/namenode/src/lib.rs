@@ -38,7 +38,6 @@ mod comparisons;
 mod config;
 mod coordinator;
 mod disk_reserve;
-mod elevator;
 mod exports;
 mod file_leases;
 mod file_locks;

@@ -222,6 +222,12 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
         self.coordinator.upgrade().is_none_or(|this| this.sessions.has_inherited_writers())
     }
 
+    fn admit_growth(&self, row_bytes: usize) -> bool {
+        let admitting =
+            self.coordinator.upgrade().filter(|this| row_bytes == 0 || !this.reserve.is_short_of(row_bytes));
+        admitting.inspect(|this| this.reserve.charge_bytes(row_bytes)).is_some()
+    }
+
     fn sequencing_time(&self) -> Duration {
         Duration::from_micros(self.pipeline.figures().sequencing_us)
     }

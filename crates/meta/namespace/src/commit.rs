@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pactfs_types::config::COPIES_MIN;
-use pactfs_types::op::Kind;
+use pactfs_types::op::{FILE_BYTES_MAX, Kind};
 use pactfs_types::{BlockId, Error, Format, InodeId, Result, TxnId};
 
 use crate::limits::{COMMIT_BYTES_MAX, too_large};
@@ -21,7 +21,7 @@ use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::trees::{FolderQuota, folder_of};
 use crate::rows::view::decode;
-use crate::rows::{DirEntry, Inode, InodeActivity, add, size_key};
+use crate::rows::{DirEntry, Inode, InodeActivity, add};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
 use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
@@ -32,8 +32,8 @@ use crate::transaction::{FileEdits, Merge, Patch, RowHash, Touch, Transaction};
 
 /// A file is queued for compaction each time it gains this many fragments.
 const FRAGMENTS_MAX: u32 = 32;
-/// The most extents that one commit may overwrite, and the most of its loans that it may go through.
-/// Every other commit waits for that work.
+/// The most extents that one commit may replace, and the most of its loans that it may go through. Every other commit waits
+/// for that work. A commit that overwrites more stores a patch, if the format has them.
 const EXTENTS_REPLACED_MAX: usize = 200_000;
 
 /// Scanning this many takes about a millisecond.
@@ -51,8 +51,10 @@ type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
 struct FileChange<'t> {
     old: Shape,
     patch: Cow<'t, Patch>,
-    /// The ranges whose old bytes go, and the extents that meet them.
+    /// The ranges whose old bytes go.
     holes: Vec<Range<u64>>,
+    /// Whether the edits are laid over the file as [patches](crate::rows::patches). If not, these extents meet `holes`.
+    is_laid_over: bool,
     replaced: Vec<StoredExtent>,
     /// Where it is cut by a new era. The extents that start there or later are not among `replaced`.
     era_from: Option<u64>,
@@ -133,17 +135,21 @@ impl Draft {
     /// Whether validating and committing this would scan many extents or folders, which a request of a few bytes can ask for.
     pub fn would_take_long(&self, transaction: &Transaction) -> bool {
         let edited = transaction.contents().filter(|&(file, _)| !transaction.made(file));
-        let holes = edited.flat_map(|(file, content)| {
-            let size = self.view().size(file);
-            let holes = content.patch_over(size).map(|patch| patch.hides(size)).unwrap_or_default();
-            self.prefetch_extents(file, &holes);
-            holes.into_iter().map(move |hole| (file, hole))
+        let replaced = edited.filter_map(|(file, content)| {
+            let old = self.view().shape(file)?;
+            let holes = content.patch_over(old.size).ok().filter(|it| !self.is_laid_over(&old, it))?.hides(old.size);
+            Some(self.view().extents_around(file, old, holes, 0).map(|stored| stored.row.extent))
         });
-        let replaced = holes.flat_map(|(file, hole)| self.newest_extents(file, hole));
         let touched = transaction.writes.touches.keys().copied().filter(|&inode| !transaction.made(inode));
         transaction.loans().next().is_some()
             || self.totals_above(touched).nth(BRIEF_FOLDERS_MAX).is_some()
-            || transaction.extents_to_check(self).chain(replaced).nth(BRIEF_EXTENTS_MAX).is_some()
+            || transaction.extents_to_check(self).chain(replaced.flatten()).nth(BRIEF_EXTENTS_MAX).is_some()
+    }
+
+    /// Emptying a file discards its patches. Any other edit of a file that has some must be laid over them.
+    fn is_laid_over(&self, old: &Shape, patch: &Patch) -> bool {
+        let is_scattered = || patch.overwrites_ranges(old.size, self.thresholds.patched_ranges_min);
+        self.format >= Format(8) && patch.cut() != Some(0) && (old.has_patches() || is_scattered())
     }
 
     fn apply(
@@ -251,14 +257,21 @@ impl Draft {
         let staged = transaction.staging.get(&file).copied();
         let staged = staged.filter(|staged| self.view().row(&staged_key(file, staged.era)).is_some());
         let old = if transaction.made(file) { Shape::default() } else { self.view().shape(file).unwrap_or_default() };
-        let old_size = old.size;
-        let patch = content.patch_over(old_size).map_err(|_| {
+        let patch = content.patch_over(old.size).map_err(|_| {
             Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
         })?;
-        let holes = patch.hides(old_size);
-        self.prefetch_extents(file, &holes);
+        let laid_over = |old: Shape, patch: Cow<'t, Patch>| {
+            let (holes, replaced, borrowed) = (patch.hides(old.size), Vec::new(), Vec::new());
+            FileChange { old, patch, holes, is_laid_over: true, replaced, era_from: None, staged, borrowed }
+        };
+        if self.is_laid_over(&old, &patch) {
+            return Ok(laid_over(old, patch));
+        }
+        // Beneath patches, extents may reach past the size.
+        let old_size = if old.has_patches() { FILE_BYTES_MAX } else { old.size };
+        let (holes, view) = (patch.hides(old_size), self.view());
         let mut replaced: Vec<StoredExtent> = Vec::new();
-        let cuts_more = |cut, extents| self.newest_extents(file, cut..old_size).nth(extents).is_some();
+        let cuts_more = |cut, extents| view.stored_extents(file, cut..old_size).nth(extents).is_some();
         let most = self.thresholds.cut_extents_max;
         let era_from = patch.cut().filter(|&cut| match old.eras_before(cut) {
             ..CHEAP_ERAS_MAX => cuts_more(cut, cut_allowance),
@@ -266,22 +279,19 @@ impl Draft {
         });
         // Compaction dates a small hole by the row of the extent after it, so a punch rewrites that row too.
         let reach = if patch.punches() { FILLED_HOLE_BYTES_MAX } else { 0 };
-        let met = holes.iter().flat_map(|hole| {
-            let next = self.newest_extents(file, hole.end..old_size.min(hole.end + reach)).take(1);
-            self.newest_extents(file, hole.clone()).chain(next)
-        });
+        let met = view.extents_around(file, old.clone(), holes.clone(), reach);
         for stored in met.take_while(|stored| era_from.is_none_or(|cut| stored.row.extent.offset < cut)) {
-            if replaced.last().is_none_or(|last| last.row != stored.row) {
-                replaced.push(stored);
-            }
-            if replaced.len() > allowance {
+            replaced.push(stored);
+            if replaced.len() > allowance && self.format >= Format(8) {
+                return Ok(laid_over(old, patch));
+            } else if replaced.len() > allowance {
                 return Err(Error::no_space(format!(
                     "transaction {id} overwrites or truncates more than {EXTENTS_REPLACED_MAX} extents; \
                      remove the file instead, or change it in several transactions"
                 )));
             }
         }
-        Ok(FileChange { old, patch, holes, replaced, era_from, staged, borrowed: Vec::new() })
+        Ok(FileChange { old, patch, holes, is_laid_over: false, replaced, era_from, staged, borrowed: Vec::new() })
     }
 
     /// Call this before the rest of `transaction` is applied. Losses count only if `are_witnessed`.
@@ -367,29 +377,30 @@ impl Draft {
 
     /// Returns how many fragments it made.
     fn apply_file(&mut self, file: InodeId, change: &FileChange<'_>, references: &mut References) -> u32 {
-        let FileChange { old, patch, holes, replaced, era_from, staged, borrowed } = change;
+        let FileChange { old, patch, holes, is_laid_over, replaced, era_from, staged, borrowed } = change;
+        let Inode { copies, coding, .. } =
+            self.view().get(&Inode::key(file)).expect("validation found a path to the file");
+        if *is_laid_over {
+            let edits = (patch.extents().collect(), patch.holes_in(holes));
+            self.add_patches(file, old.clone(), patch.size_over(old.size), edits, (copies, coding), references);
+            return 0;
+        }
         let remnants = self.punch(file, old, replaced, holes, references);
         let mut shape = old.clone();
+        self.discard_patches(file, &mut shape);
         if let Some(offset) = *era_from {
             self.begin_era(file, &mut shape, offset);
         } else if let Some(Staged { era, .. }) = *staged {
             self.remove(staged_key(file, era));
-            self.extent_cache.borrow_mut().adopted();
             shape = Shape::all_in(era);
         }
         shape.size = patch.size_over(old.size);
-        let Inode { copies, coding, .. } =
-            self.view().get(&Inode::key(file)).expect("validation found a path to the file");
         let mut fragments = staged.map_or(remnants, |staged| staged.fragments);
         for extent in patch.extents().chain(borrowed.iter().copied()) {
             fragments = fragments.saturating_add(extent.is_fragment().into());
             self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position(), coding }, references);
         }
-        match shape {
-            shape if shape == *old => {}
-            shape if shape == Shape::default() => self.remove(size_key(file)),
-            shape => self.set(size_key(file), &shape),
-        }
+        self.note_new_base(file, old, shape);
         fragments
     }
 

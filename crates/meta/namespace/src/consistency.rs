@@ -8,15 +8,18 @@ use pactfs_types::op::Kind;
 use pactfs_types::quota::{QuotaSubject, QuotaUsage};
 use pactfs_types::{BlockId, InodeId, Position};
 
-use crate::rows::extents::{ExtentRow, FileExtent};
+use crate::rows::eras::Shape;
+use crate::rows::extents::{BlockUse, FileExtent};
 use crate::rows::key::{Key, Table};
+use crate::rows::patches::{PATCH_ERA, PatchRow, block_use};
 use crate::rows::trees::{CountedNames, FolderQuota, Sums, TreeRow, folder_of};
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{Counters, DirEntry, Inode, NAMED_PINS, is_size_key};
 use crate::sequencer::blocks::{held_key, sums_key};
 use crate::sequencer::deferred_work::DeferredWork;
+use crate::sequencer::patching::patched_key;
 
-/// A file, and the era and end of one of its extents.
+/// A file, and the era and end of one of its extents, or the era and number of one of its patches.
 pub type ExtentCursor = (InodeId, (u64, u64));
 
 /// One page of a walk over every file's extents.
@@ -31,12 +34,13 @@ pub struct ExtentCheck {
 }
 
 impl<'a> ReadView<'a> {
-    /// The block of every extent that this view can see, with its file.
+    /// The block of every extent and patch that this view can see, with its file.
     pub fn blocks_in_use(self) -> impl Iterator<Item = (BlockId, InodeId)> + 'a {
-        self.scan::<ExtentRow>(Key::new(Table::Extent).all()).map(|(key, row)| (row.extent.block, key.parts().take()))
+        let rows = self.rows(Key::new(Table::Extent).all());
+        rows.filter_map(|(key, row)| Some((block_use(&key, &row.value)?.furthest.block, key.parts().take())))
     }
 
-    /// Checks up to `limit` extents against their blocks. Commits may go on meanwhile.
+    /// Checks up to `limit` extents and patches against their blocks. Commits may go on meanwhile.
     pub fn check_extents(
         self,
         after: Option<ExtentCursor>,
@@ -45,7 +49,9 @@ impl<'a> ReadView<'a> {
     ) -> ExtentCheck {
         let mut check = ExtentCheck::default();
         for (seen, (key, row)) in (1..=limit).zip(self.rows(Key::new(Table::Extent).all_after(after))) {
-            let (cursor, extent) = (key.parts().take::<ExtentCursor>(), decode::<ExtentRow>(&row.value).extent);
+            let cursor = key.parts().take::<ExtentCursor>();
+            check.next = (seen == limit).then_some(cursor);
+            let Some(BlockUse { furthest: extent, .. }) = block_use(&key, &row.value) else { continue };
             let is_sound =
                 |block: &crate::Block| block.live_references() > 0 && extent.block_offset + extent.bytes <= block.bytes;
             let (block, (file, (era, end))) = (self.block(extent.block).filter(is_sound), cursor);
@@ -53,14 +59,18 @@ impl<'a> ReadView<'a> {
             let is_dangling = block.is_none() && self.row(&key).is_some_and(|now| now.written == row.written);
             check.dangling.extend(is_dangling.then_some((file, extent)));
             if (is_dangling || block.is_some_and(|block| is_lost(extent.block, &block)))
-                && self.shape(file).is_some_and(|shape| shape.era_of(end) == era)
+                && self.shape(file).is_some_and(|shape| counts(&shape, era, end))
             {
                 check.damaged.push(file);
             }
-            check.next = (seen == limit).then_some(cursor);
         }
         check
     }
+}
+
+/// Whether the extent or the patch with this end of its key is part of the file.
+fn counts(shape: &Shape, era: u64, end: u64) -> bool {
+    if era == PATCH_ERA { shape.patches().contains(&end) } else { shape.era_of(end) == era }
 }
 
 /// Works out every count, index and total afresh, and says where the store's differ. It holds them all in memory, and
@@ -72,6 +82,7 @@ pub fn recount(store: &Store) -> Result<(), String> {
     check_folders(view)?;
     check_homes(view)?;
     recount_trees(view)?;
+    recount_patches(view)?;
     recount_blocks(store, &mut totals)?;
     let Counters { work_done, work_queued, .. } = view.counters();
     agree("deferred work", rows_in(view, Table::DeferredWork).count() as u64, work_queued - work_done)?;
@@ -204,6 +215,35 @@ fn check_homes(view: ReadView<'_>) -> Result<(), String> {
         .try_for_each(|(file, homes)| agree(&format!("homes of {file}"), homes, view.homes(file).collect()))
 }
 
+/// Each patch is either in its file's log or about to be dropped, and each file that has some is queued for folding.
+fn recount_patches(view: ReadView<'_>) -> Result<(), String> {
+    let (mut expected, mut queued) = (Vec::new(), Vec::new());
+    for (key, row) in view.rows(Key::new(Table::Inode).all()).filter(|(key, _)| is_size_key(key)) {
+        let (file, shape): (InodeId, Shape) = (key.parts().take(), decode(&row.value));
+        let patches = shape.patches().filter_map(|number| view.get::<PatchRow>(&PatchRow::key(file, number)));
+        let writes = patches.map(|patch| patch.writes().len() as u64).sum();
+        agree(&format!("writes in the patches of {file}"), writes, shape.log.map_or(0, |log| log.writes))?;
+        if shape.has_patches() {
+            agree(
+                &format!("what shows past the end of {file}"),
+                view.extents(file, shape.size..u64::MAX).next(),
+                None,
+            )?;
+            expected.extend(shape.patches().map(|number| PatchRow::key(file, number)));
+            queued.push(patched_key(file));
+        }
+    }
+    for (_, work) in view.scan(Key::new(Table::DeferredWork).all()) {
+        if let DeferredWork::DropPatches { file, first, until } = work {
+            expected.extend((first..until).map(|number| PatchRow::key(file, number)));
+        }
+    }
+    expected.sort_unstable();
+    let stored = rows_in(view, Table::Extent).filter(|key| key.parts().skip::<InodeId>().take::<u64>() == PATCH_ERA);
+    agree("patches", expected, stored.collect())?;
+    agree("files to fold", queued, rows_in(view, Table::Patched).collect())
+}
+
 fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
     let view = ReadView::newest(store);
     // Live references, their bytes, the most copies that they want, and superseded references.
@@ -217,24 +257,28 @@ fn recount_blocks(store: &Store, totals: &mut Counters) -> Result<(), String> {
             loose.entry((file, era)).and_modify(|least| *least = after.min(*least)).or_insert(after);
         }
     }
-    for (key, ExtentRow { extent, copies, coding, .. }) in view.scan(Key::new(Table::Extent).all()) {
+    for (key, row) in view.rows(Key::new(Table::Extent).all()) {
+        let Some(BlockUse { furthest: extent, bytes: used_bytes, copies, coding }) = block_use(&key, &row.value) else {
+            continue;
+        };
         let (file, (era, end)) = key.parts().take::<ExtentCursor>();
         let shape = view.shape(file).filter(|shape| shape.era_of(end) == era);
-        let is_loose = loose.get(&(file, era)).is_some_and(|&after| after < end);
+        let is_loose = era == PATCH_ERA || loose.get(&(file, era)).is_some_and(|&after| after < end);
         agree(&format!("{extent:?} counts in {file}"), !is_loose, shape.is_some())?;
         if let Some(shape) = shape {
-            let fits =
-                previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && end <= shape.size;
+            // A file that is being taken apart has lost the patches that cut its extents off.
+            let is_inside = end <= shape.size || shape.has_patches() || view.activity(file).links == 0;
+            let fits = previous <= (file, extent.offset) && extent.bytes > 0 && end == extent.end() && is_inside;
             agree(&format!("{extent:?} fits in {file}"), true, fits)?;
             previous = (file, end);
         }
         let (live, bytes, wanted, _) = counts.entry(extent.block).or_default();
-        (*live, *bytes, *wanted) = (*live + 1, *bytes + u64::from(extent.bytes), copies.max(*wanted));
+        (*live, *bytes, *wanted) = (*live + 1, *bytes + used_bytes, copies.max(*wanted));
         *asking_for_coding.entry(extent.block).or_default() += u64::from(coding.after_s().is_some());
     }
     for version in store.superseded(None, Position::NEWEST, usize::MAX) {
-        if Key::from_bytes(&version.key).is_in(Table::Extent) {
-            counts.entry(decode::<ExtentRow>(&version.value).extent.block).or_default().3 += 1;
+        if let Some(block) = ReadView::block_of(&version) {
+            counts.entry(block).or_default().3 += 1;
         }
     }
     let mut index = Vec::new();

@@ -10,7 +10,7 @@
 //! | part | owns |
 //! |---|---|
 //! | `rows`, `limits` | what the rows hold, their keys, reading them through a [`ReadView`], and the size of a commit |
-//! | `sequencer` | the open batch, and the changes made without a transaction: reference counts, garbage collection, deferred work, compaction |
+//! | `sequencer` | the open batch, and the changes made without a transaction: reference counts, garbage collection, deferred work, folding, compaction |
 //! | `transaction` | the filesystem's operations, the read set and the write set, and validation |
 //! | `charges`, `named_pins`, `staging`, `commit` | turning a valid transaction into changes to the open batch |
 //! | `consistency` | checking that the rows agree with each other |
@@ -41,16 +41,19 @@ pub use hoards::hoarded_bytes;
 pub use limits::COMMIT_BYTES_MAX;
 pub use path_search::PathSearch;
 pub use rows::Counters;
+pub use rows::base::{FileBase, PatchedPages};
 pub use rows::changes::FirstChange;
 pub use rows::coding::ListedFragment;
 pub use rows::extents::FileExtent;
 pub use rows::key::{Key, KeyPart, Parts, Table};
 pub use rows::latest::DecidedRows;
+pub use rows::patch_log::Fold;
 pub use rows::snapshot::Snapshot;
 pub use rows::view::{ReadView, Rows};
 pub use schedules::SnapshotAges;
 pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
 pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
+pub use sequencer::folding::{FoldStep, Gathering, PatchedFile};
 pub use sequencer::garbage::Garbage;
 pub use sequencer::overwrites::Overwrites;
 pub use sequencer::{Draft, Sequencer, Thresholds};

@@ -27,8 +27,7 @@ impl Transaction {
 impl Draft {
     /// The extents of a loan from `offset` on. The borrower must have no conflict.
     pub(crate) fn lent(&self, loan: Loan, offset: u64) -> impl Iterator<Item = FileExtent> {
-        let range = offset..loan.until;
-        self.view().extents(loan.lender, range.clone()).filter_map(move |extent| extent.cut_to(range.clone()))
+        self.view().extents(loan.lender, offset..loan.until)
     }
 
     /// Stages some more of a transaction's large copies, unless it would conflict or pass a quota, and returns whether it did. If so, call it

@@ -163,6 +163,13 @@ impl Store {
         snapshot.is_in_place() || self.0.engine.lock().snapshot().is_in_place()
     }
 
+    /// A place for a cache of what readers work out from the rows. It starts afresh when an import or a wipe replaces them.
+    /// All callers must ask for the same type.
+    pub fn derived<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
+        let derived = self.read(|view| view.derived.get_or_init(|| Arc::new(T::default())).clone());
+        derived.downcast().expect("a store has one type of cache")
+    }
+
     /// The row as the snapshot `at` sees it.
     pub fn get(&self, key: &[u8], at: Position) -> Option<Row> {
         self.read(|view| view.get(key, at)).map(|version| version.into_row())
@@ -244,7 +251,7 @@ impl Store {
             // A crash here leaves the engine at the layer's start or its end, with a header that says which.
             engine.write(&base.edits_for(&layer, self.origin()))?;
             let base = Arc::new(Base::new(engine.snapshot(), layer.position()));
-            self.retire_stack(|view| LayerStack { base, layers: view.layers[1..].to_vec() });
+            self.retire_stack(|view| view.regrouped(base, view.layers[1..].to_vec()));
         }
         Ok(())
     }
@@ -263,7 +270,7 @@ impl Store {
         self.detach_flushed(&mut **engine);
         engine.pack(bytes)?;
         let base = Arc::new(Base::new(engine.snapshot(), self.flushed()));
-        self.retire_stack(|view| LayerStack { base, layers: view.layers.clone() });
+        self.retire_stack(|view| view.regrouped(base, view.layers.clone()));
         Ok(())
     }
 
@@ -302,7 +309,7 @@ impl Store {
                 Ok(Some((frozen, _))) if frozen.position() == live.position() => Arc::new(frozen),
                 _ => live,
             };
-        let detached = Arc::new(LayerStack { base, layers: Vec::new() });
+        let detached = Arc::new(LayerStack { base, layers: Vec::new(), derived: Arc::default() });
         due.iter().for_each(|view| view.store(detached.clone()));
     }
 
@@ -312,8 +319,8 @@ impl Store {
         let view = self.0.view.load();
         let layers: Vec<_> = view.layers.iter().filter(|layer| layer.bytes() > 0).cloned().collect();
         let fresh = Arc::new(Layer::after(view.position()));
-        self.0.view.store(Arc::new(LayerStack { base: view.base.clone(), layers: [&layers[..], &[fresh]].concat() }));
-        LayerStack { base: view.base.clone(), layers }
+        self.0.view.store(Arc::new(view.regrouped(view.base.clone(), [&layers[..], &[fresh]].concat())));
+        view.regrouped(view.base.clone(), layers)
     }
 
     /// Freeing a layer and a cache takes many milliseconds, which would fall on whichever reader let go of them last.
@@ -351,5 +358,5 @@ impl Store {
 }
 
 fn unchanged(base: Base) -> LayerStack {
-    LayerStack { layers: vec![Arc::new(Layer::after(base.position()))], base: Arc::new(base) }
+    LayerStack { layers: vec![Arc::new(Layer::after(base.position()))], base: Arc::new(base), derived: Arc::default() }
 }

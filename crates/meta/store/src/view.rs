@@ -3,8 +3,9 @@
 //! A view's parts cover the positions without gap or overlap. Freezing and flushing make a new view rather than change
 //! this one, so a reader that holds it is undisturbed; only the newest layer may still be taking batches.
 
+use std::any::Any;
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pactfs_types::Position;
 
@@ -17,9 +18,16 @@ pub(crate) struct LayerStack {
     pub base: Arc<Base>,
     /// Oldest first.
     pub layers: Vec<Arc<Layer>>,
+    /// See [`Store::derived`](crate::Store::derived).
+    pub derived: Arc<OnceLock<Arc<dyn Any + Send + Sync>>>,
 }
 
 impl LayerStack {
+    /// The same history in other parts.
+    pub fn regrouped(&self, base: Arc<Base>, layers: Vec<Arc<Layer>>) -> Self {
+        Self { base, layers, derived: self.derived.clone() }
+    }
+
     pub fn position(&self) -> Position {
         self.layers.last().map_or(self.base.position(), |layer| layer.position())
     }

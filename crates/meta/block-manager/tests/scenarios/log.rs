@@ -133,6 +133,10 @@ impl Coordinator for Log {
         self.state.lock().has_inherited_writers
     }
 
+    fn admit_growth(&self, _: usize) -> bool {
+        true
+    }
+
     fn sequencing_time(&self) -> Duration {
         let mut state = self.state.lock();
         state.busy_readings = state.busy_readings.map(|readings| readings + 1);

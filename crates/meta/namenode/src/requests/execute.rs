@@ -254,13 +254,16 @@ impl Coordinator {
             && let writes @ HEAVY_WRITES_MIN.. = transaction.scattered_writes()
         {
             drop(permit.take());
-            let file = transaction.edited_files().next();
-            let admitted = self.admit_scattered_writes(&pending.open.user, file, writes);
+            let admitted = self.admit_scattered_writes(&pending.open.user, writes);
             let Ok(share) = Box::pin(self.host.timeout(WAIT_MAX, admitted)).await else {
                 pending.progress.waiting_commit = Some(pending.steps);
                 return Ok(Executed::PutOff);
             };
             _share = Some(share);
+        }
+        if pending.progress.transaction.as_ref().is_some_and(|it| it.awaits_folding(&self.config.thresholds)) {
+            pending.progress.waiting_commit = Some(pending.steps);
+            return Ok(Executed::PutOff);
         }
         // Nobody is refused on an old measurement, since space may just have been freed.
         if pending

@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use crate::rows::key::{Key, Table};
 use crate::rows::snapshot::Snapshot;
 use crate::rows::view::ReadView;
-use crate::rows::{DirEntry, Inode};
+use crate::rows::{DirEntry, Inode, is_size_key};
 
 /// A page that would have to read more rows of removed trees says that it cannot tell.
 const REMOVED_ROWS_MAX: usize = 1 << 16;
@@ -133,7 +133,7 @@ impl Snapshot {
             None => ChangeCursor::FirstChanges(None),
         };
         let keys = versions.into_iter().filter(|version| version.from <= since).map(|version| Key::from(version.key));
-        let of_inodes = keys.filter(|key| key.is_in(Table::Activity) || key.is_in(Table::Inode));
+        let of_inodes = keys.filter(|key| key.is_in(Table::Activity) || (key.is_in(Table::Inode) && !is_size_key(key)));
         (of_inodes.map(|key| key.parts().take()).collect(), Some(next))
     }
 

@@ -7,12 +7,16 @@
 //! A file without that row has no extents. So a reader that finds it pruned finds nothing, rather than a past era's.
 
 use std::iter;
+use std::ops::Range;
 
+use pactfs_store::Row;
+use pactfs_types::format::Since;
 use pactfs_types::{InodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::rows::patch_log::PatchLog;
 use crate::rows::size_key;
-use crate::rows::view::ReadView;
+use crate::rows::view::{ReadView, decode};
 
 /// Every read of the file decodes them all. Only a truncation further out than all the others adds to them.
 pub(crate) const ERAS_MAX: usize = 64;
@@ -27,6 +31,8 @@ pub(crate) struct Shape {
     pub size: u64,
     /// Each era after 0, with the offset beyond which its extents end. Both ascend.
     eras: Vec<(u64, u64)>,
+    #[serde(with = "Since::<8>")]
+    pub log: Option<PatchLog>,
 }
 
 /// The extents of one era that end beyond `after`, and no further than `until`.
@@ -39,7 +45,25 @@ pub(crate) struct Stretch {
 
 impl Shape {
     pub fn all_in(era: u64) -> Self {
-        Self { size: 0, eras: vec![(era, 0)] }
+        Self { size: 0, eras: vec![(era, 0)], log: None }
+    }
+
+    pub fn with_log(self, log: PatchLog) -> Self {
+        Self { log: Some(log), ..self }
+    }
+
+    /// The numbers of the file's patches.
+    pub fn patches(&self) -> Range<u64> {
+        self.log.map_or(0..0, |log| log.numbers())
+    }
+
+    pub fn has_patches(&self) -> bool {
+        !self.patches().is_empty()
+    }
+
+    /// The last batch that changed the size in this row.
+    pub fn resized(row: &Row) -> Position {
+        decode::<Self>(&row.value).log.map_or(row.written, |log| log.resized)
     }
 
     pub fn era_of(&self, end: u64) -> u64 {

@@ -1,11 +1,12 @@
 //! Extent maps: a file is a list of ranges, each of which points into a block. Extents never overlap, are never empty,
-//! and end within the file's size.
+//! and end within the file's size unless it has [patches](super::patches).
 //!
 //! Rows are keyed by where an extent *ends*, so one forward scan of each [era](super::eras) finds every extent that meets a range.
 
 use std::iter;
 use std::ops::Range;
 
+use pactfs_store::Row;
 use pactfs_types::coding::Coding;
 use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::format::Since;
@@ -14,7 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::rows::eras::{Shape, Stretch};
 use crate::rows::key::{Key, Table};
-use crate::rows::view::ReadView;
+use crate::rows::view::{ReadView, decode};
+
+/// A cursor that would have to pass more extents than this seeks instead.
+const PASSED_EXTENTS_MAX: usize = 3;
 
 /// A range of a file, and the range of a block that holds its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +77,22 @@ pub(crate) struct ExtentRow {
     pub coding: Coding,
 }
 
+/// The one reference that an extent or a patch holds to its block.
+#[derive(Clone, Copy)]
+pub(crate) struct BlockUse {
+    /// Of the ranges that it uses, the one that reaches furthest into the block.
+    pub furthest: FileExtent,
+    /// The length of all those ranges.
+    pub bytes: u64,
+    pub copies: u8,
+    pub coding: Coding,
+}
+
 impl ExtentRow {
+    pub fn block_use(&self) -> BlockUse {
+        BlockUse { furthest: self.extent, bytes: self.extent.bytes.into(), copies: self.copies, coding: self.coding }
+    }
+
     pub fn key(file: InodeId, shape: &Shape, end: u64) -> Key {
         Key::new(Table::Extent).with(file).with(shape.era_of(end)).with(end)
     }
@@ -91,20 +110,71 @@ pub(crate) struct StoredExtent {
     pub written: Position,
 }
 
+impl From<Row> for StoredExtent {
+    fn from(row: Row) -> Self {
+        Self { row: decode(&row.value), written: row.written }
+    }
+}
+
 impl<'a> ReadView<'a> {
-    /// The extents of a file that meet `range`, in order and uncut.
-    pub fn extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = FileExtent> + 'a {
-        self.stored_extents(file, range).map(|stored| stored.row.extent)
+    /// The extent rows of a file that meet `range`, in order. Patches may lie over them: readers want [`Self::extents`].
+    pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
+        let (shape, end) = ((!range.is_empty()).then(|| self.shape(file)).flatten(), range.end);
+        let reaching = shape.map(|shape| self.extents_reaching(file, shape, range)).into_iter().flatten();
+        reaching.take_while(move |stored| stored.row.extent.offset < end)
     }
 
-    pub(crate) fn stored_extents(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
-        self.extents_reaching(file, range.clone()).take_while(move |stored| stored.row.extent.offset < range.end)
+    /// Those that meet `holes`, which are in order and apart. After each hole comes the next extent too, if it starts within `reach`.
+    pub(crate) fn extents_around(
+        self,
+        file: InodeId,
+        shape: Shape,
+        holes: Vec<Range<u64>>,
+        reach: u64,
+    ) -> impl Iterator<Item = StoredExtent> + 'a {
+        let mut base_after = self.base_cursor(file, shape, holes.last().map_or(0, |last| last.end + reach));
+        let (mut holes, mut reached) = (holes.into_iter().peekable(), 0);
+        iter::from_fn(move || {
+            loop {
+                let hole = holes.peek()?;
+                let is_wanted = |it: &StoredExtent| it.row.extent.offset < hole.end + reach;
+                let next = (reached < hole.end + reach.min(1)).then(|| base_after(reached.max(hole.start))).flatten();
+                if let Some(stored) = next.filter(is_wanted) {
+                    reached = stored.row.extent.end();
+                    return Some(stored);
+                }
+                holes.next();
+            }
+        })
+    }
+
+    /// A function that gives the first extent row which ends beyond an offset. The offsets must not decrease, and must be below `end`.
+    pub(crate) fn base_cursor(
+        self,
+        file: InodeId,
+        shape: Shape,
+        end: u64,
+    ) -> impl FnMut(u64) -> Option<StoredExtent> + 'a {
+        let mut scan: Option<iter::Peekable<_>> = None;
+        move |offset| {
+            let is_passed = |stored: &StoredExtent| stored.row.extent.end() <= offset;
+            if let Some(rows) = &mut scan
+                && (0..=PASSED_EXTENTS_MAX).any(|_| rows.next_if(is_passed).is_none())
+            {
+                return rows.peek().copied();
+            }
+            scan.insert(self.extents_reaching(file, shape.clone(), offset..end).peekable()).peek().copied()
+        }
     }
 
     /// Those that meet `range`, and if it ends in a gap, the one after that.
-    pub(crate) fn extents_reaching(self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> + 'a {
-        let shape = (!range.is_empty()).then(|| self.shape(file)).flatten();
-        let stretches = shape.into_iter().flat_map(move |shape| shape.stretches(range.start));
+    fn extents_reaching(
+        self,
+        file: InodeId,
+        shape: Shape,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = StoredExtent> + 'a {
+        let stretches = shape.stretches(range.start);
         // Most short ranges lie within one extent, and a map's split meets two or three. Each fetch costs a seek.
         let expected = if range.end.saturating_sub(range.start) <= BLOCK_BYTES_MIN.into() { 1 } else { 3 };
         let mut rows = stretches.flat_map(move |stretch| self.rows_expecting(expected, ExtentRow::keys(file, stretch)));

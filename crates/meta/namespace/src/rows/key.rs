@@ -15,11 +15,11 @@ use pactfs_types::{BlockId, CopyId, InodeId, NodeName, Position, SessionId, TxnI
 pub enum Table {
     /// (folder, name): what the name stands for.
     Entry = 1,
-    /// (inode): its kind and permissions. (file, 0): its size and its eras, unless it has neither.
+    /// (inode): its kind and permissions. (file, 0): its size, its eras and its log of patches, unless it has none of these.
     Inode = 2,
     /// (0, folder): its totals, if they are kept. (1, folder): its quota, if it has one. Since format 4.
     Tree = 3,
-    /// (file, era, end offset): where a range of its bytes is stored.
+    /// (file, era, end offset): where a range of its bytes is stored. (file, the highest era, number): a patch, from format 8 on.
     Extent = 4,
     /// (inode): its note, if it has one.
     Note = 5,
@@ -73,6 +73,8 @@ pub enum Table {
     Counted = 34,
     /// (position, inode): that batch gave an older inode its first row of activity. Since format 4.
     FirstChange = 35,
+    /// (file): files that have patches, and whether folding them is urgent. Since format 8.
+    Patched = 36,
     /// (block): the checksums of a coded block's twelve fragments. Since format 4.
     FragmentSums = 40,
     /// (second from which it may be coded, block): blocks that await coding. Since format 4.

@@ -3,12 +3,9 @@
 //! A commit is validated against the sequencer's [`Draft`](crate::Draft), which has the last word. An open transaction
 //! can also be checked early against [`DecidedRows`], on any thread and at no cost to the sequencer.
 
-use std::ops::Range;
-
 use pactfs_store::Store;
-use pactfs_types::{InodeId, Position};
+use pactfs_types::Position;
 
-use crate::rows::extents::StoredExtent;
 use crate::rows::key::Key;
 use crate::rows::recent_writes::RecentWrites;
 use crate::rows::view::ReadView;
@@ -17,7 +14,6 @@ pub(crate) trait Latest {
     fn view(&self) -> ReadView<'_>;
     /// False only if the row is certainly as it was at `since`. It costs no lookup.
     fn may_have_changed(&self, key: &Key, since: Position) -> bool;
-    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent>;
 }
 
 /// What is decided, as seen from outside the sequencer. Batches arrive while it is read, so it gives only hints.
@@ -34,9 +30,5 @@ impl Latest for DecidedRows {
 
     fn may_have_changed(&self, key: &Key, since: Position) -> bool {
         self.recent.latest_possible(key) > since
-    }
-
-    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
-        self.view().stored_extents(file, range)
     }
 }

@@ -3,6 +3,7 @@
 //! Whatever a transaction can read is in a versioned row, split so finely that reading one thing never depends on
 //! another: a file's size is not in its inode, and a folder has no row that lists its names.
 
+pub(crate) mod base;
 pub(crate) mod changes;
 pub(crate) mod coding;
 pub(crate) mod eras;
@@ -11,6 +12,9 @@ pub(crate) mod homes;
 pub(crate) mod key;
 pub(crate) mod latest;
 mod open_files;
+pub(crate) mod patch_index;
+pub(crate) mod patch_log;
+pub(crate) mod patches;
 pub(crate) mod quotas;
 pub(crate) mod recent_writes;
 pub(crate) mod snapshot;

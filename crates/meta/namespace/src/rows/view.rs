@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, btree_map};
 use std::iter::Peekable;
 use std::ops::Range;
+use std::sync::Arc;
 use std::vec;
 
 use pactfs_store::{Row, Store};
@@ -14,6 +15,7 @@ use pactfs_types::{Formats, Position};
 use serde::de::DeserializeOwned;
 
 use crate::rows::key::Key;
+use crate::rows::patch_index::PatchIndex;
 use crate::rows::recent_writes::RecentWrites;
 
 /// Changes that the store does not hold. `None` removes a row.
@@ -53,6 +55,8 @@ pub struct ReadView<'a> {
     layers: &'a [Overlay],
     /// Tells which layers cannot hold a key.
     recent: Option<&'a RecentWrites>,
+    /// For the patches that it has read, if the layers can hold any.
+    own_index: Option<&'a PatchIndex>,
 }
 
 impl<'a> ReadView<'a> {
@@ -63,15 +67,33 @@ impl<'a> ReadView<'a> {
 
     /// A snapshot, which the caller keeps pinned. Rows without history show their newest value.
     pub fn at(store: &'a Store, at: Position) -> Self {
-        Self { store, at, layers: &[], recent: None }
+        Self { store, at, layers: &[], recent: None, own_index: None }
     }
 
     pub(crate) fn under(self, layers: &'a [Overlay]) -> Self {
         Self { layers, ..self }
     }
 
-    pub(crate) fn guided_by(self, recent: &'a RecentWrites) -> Self {
-        Self { recent: Some(recent), ..self }
+    pub(crate) fn guided_by(self, recent: &'a RecentWrites, own_index: &'a PatchIndex) -> Self {
+        Self { recent: Some(recent), own_index: Some(own_index), ..self }
+    }
+
+    /// The store's rows at one position, which no later batch changes. Nothing pins it, so rows may go missing.
+    pub(crate) fn steady(self) -> Self {
+        Self::at(self.store, self.at.min(self.store.applied()))
+    }
+
+    pub(crate) fn position(self) -> Position {
+        self.at
+    }
+
+    pub(crate) fn own_index(self) -> Option<&'a PatchIndex> {
+        self.own_index
+    }
+
+    /// The index of decided patches that all readers of this store share.
+    pub(crate) fn shared_index(self) -> Arc<PatchIndex> {
+        self.store.derived()
     }
 
     pub fn row(self, key: &Key) -> Option<Row> {

@@ -1,6 +1,6 @@
 //! Reference counting for committed blocks: a block's row, the indexes that follow from that row, and its removal.
 //!
-//! A block's row counts the extent *versions* that refer to it, superseded ones included. A version is forgotten only
+//! A block's row counts the *versions* of extents and patches that refer to it, superseded ones included. A version is forgotten only
 //! when no pin can see it, so a count of zero means that no file, snapshot, reader or open clone can reach the block.
 //! The batch that brings the count to zero removes the row and dooms the copies; nothing refers to the block again.
 //!
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::rows::coding::{BlockCoding, ListedFragment};
-use crate::rows::extents::ExtentRow;
+use crate::rows::extents::BlockUse;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{add, format_for};
@@ -83,8 +83,16 @@ impl Block {
 
     /// Whether files use some of the block, but less than half.
     pub(crate) fn is_sparse(&self) -> bool {
-        let wasted = u64::from(self.bytes).saturating_sub(self.live_bytes);
-        self.live_bytes > 0 && wasted > self.live_bytes && wasted >= WASTED_BYTES_MIN
+        self.live_bytes > 0 && self.wasted_bytes() > self.live_bytes && self.wasted_bytes() >= WASTED_BYTES_MIN
+    }
+
+    pub(crate) fn wasted_bytes(&self) -> u64 {
+        u64::from(self.bytes).saturating_sub(self.live_bytes)
+    }
+
+    /// Whether some of its bytes are certain to be used twice, as by a file and its clone.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.live_bytes > self.bytes.into()
     }
 
     /// Its copies and its fragments, each as a datanode and a nonce.
@@ -433,13 +441,13 @@ impl References {
         self.0.entry(id).or_default().new = Some(block);
     }
 
-    pub fn count_live(&mut self, file: InodeId, row: &ExtentRow, sign: i64) {
-        let change = self.0.entry(row.extent.block).or_default();
+    pub fn count_live(&mut self, file: InodeId, used: BlockUse, sign: i64) {
+        let change = self.0.entry(used.furthest.block).or_default();
         change.file = Some(file);
-        change.live[usize::from(row.copies - COPIES_MIN)] += sign;
-        change.live_bytes += sign * i64::from(row.extent.bytes);
-        if row.coding != Coding::None {
-            *change.policies.entry(row.coding).or_default() += sign;
+        change.live[usize::from(used.copies - COPIES_MIN)] += sign;
+        change.live_bytes += sign * used.bytes as i64;
+        if used.coding != Coding::None {
+            *change.policies.entry(used.coding).or_default() += sign;
         }
     }
 

@@ -5,6 +5,8 @@
 //! happens only if every extent is still as planned, so it cannot undo a write; and the new extents keep the logical
 //! versions of the old, so it cannot make a reader conflict.
 //!
+//! Rewriting bytes that a clone shares would store them twice, so that is done only where the rows cost about as much.
+//!
 //! Extents cannot be joined across a hole, so a sparse file could gain more than one commit may copy or replace. In such
 //! a file alone, small holes are filled with zeros.
 //!
@@ -21,7 +23,7 @@ use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
 use crate::sequencer::Draft;
-use crate::sequencer::blocks::{NewBlock, References};
+use crate::sequencer::blocks::{Block, NewBlock, References};
 
 /// Bounds the work of one swap.
 const RUN_EXTENTS_MAX: usize = 2048;
@@ -29,6 +31,9 @@ const RUN_EXTENTS_MAX: usize = 2048;
 const PLAN_EXTENTS_MAX: usize = 4096;
 /// Fewer pieces than this are cheap enough to read as they are.
 const PIECES_MIN: u32 = 8;
+
+/// Bytes that clones share are rewritten only if that saves a row for every so many of them.
+pub(crate) const UNSHARED_BYTES_PER_PIECE_MAX: u64 = 512;
 
 /// A third of what one transaction can copy.
 const EXTENTS_BEFORE_FILLING: usize = 32 << 10;
@@ -74,7 +79,9 @@ pub struct ExtentRun {
     bytes: u32,
     /// How many separate ranges of blocks the bytes lie in.
     pieces: u32,
-    frees_a_sparse_block: bool,
+    /// The most that any of its sparse blocks wastes, and how many of its bytes lie in blocks that are shared.
+    wasted_bytes: u64,
+    shared_bytes: u64,
 }
 
 impl ExtentRun {
@@ -83,7 +90,7 @@ impl ExtentRun {
     }
 
     /// The new block holds the bytes of these, each followed by its [`Self::zeros_after`].
-    pub fn extents(&self) -> impl Iterator<Item = FileExtent> {
+    pub fn extents(&self) -> impl DoubleEndedIterator<Item = FileExtent> {
         self.rows.iter().map(|row| row.extent)
     }
 
@@ -99,8 +106,8 @@ impl ExtentRun {
         self.rows.iter().map(|row| row.copies).max().unwrap_or(COPIES_MIN)
     }
 
-    fn new(file: InodeId) -> Self {
-        Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, frees_a_sparse_block: false }
+    pub(crate) fn new(file: InodeId) -> Self {
+        Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, wasted_bytes: 0, shared_bytes: 0 }
     }
 
     /// The size of the hole between the run and `next`, or 0 if that is too large to fill.
@@ -110,7 +117,7 @@ impl ExtentRun {
     }
 
     /// Adds `row`, after so many `zeros`.
-    fn push(&mut self, zeros: u32, row: ExtentRow, sparse: bool) {
+    pub(crate) fn push(&mut self, zeros: u32, row: ExtentRow) {
         let follows = zeros == 0 && self.rows.last().is_some_and(|last| last.extent.is_stored_before(&row.extent));
         self.pieces += u32::from(!follows);
         self.bytes += zeros + row.extent.bytes;
@@ -118,13 +125,14 @@ impl ExtentRun {
             *after_last = zeros;
         }
         self.zeros_after.push(0);
-        self.frees_a_sparse_block |= sparse;
         self.rows.push(row);
     }
 
     /// A rewritten run is one piece that fills its block, so it is never worth rewriting again.
     fn is_worth_rewriting(&self) -> bool {
-        self.frees_a_sparse_block || (self.pieces >= PIECES_MIN && self.bytes / self.pieces < BLOCK_BYTES_MIN)
+        let is_fragmented = self.pieces >= PIECES_MIN && self.bytes / self.pieces < BLOCK_BYTES_MIN;
+        let affordable_bytes = self.wasted_bytes + u64::from(self.pieces) * UNSHARED_BYTES_PER_PIECE_MAX;
+        (self.wasted_bytes > 0 || is_fragmented) && self.shared_bytes <= affordable_bytes
     }
 }
 
@@ -140,7 +148,7 @@ impl<'a> ReadView<'a> {
 
     /// Holes are filled only in a file with so many extents that it is on its way to being stuck.
     pub fn holes_policy(self, file: InodeId, oldest_snapshot: impl FnOnce() -> Position) -> Holes {
-        let is_scattered = self.stored_extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).is_some();
+        let is_scattered = self.extents(file, 0..u64::MAX).nth(EXTENTS_BEFORE_FILLING).is_some();
         if is_scattered { Holes::Fill { oldest_snapshot: oldest_snapshot() } } else { Holes::Keep }
     }
 
@@ -148,8 +156,11 @@ impl<'a> ReadView<'a> {
     pub fn plan_compaction(self, file: InodeId, from: u64, block_bytes: u32, holes: Holes) -> CompactionPlan {
         let (mut run, mut next, mut has_young_holes) = (ExtentRun::new(file), None, false);
         for (seen, StoredExtent { row, written }) in self.stored_extents(file, from..u64::MAX).enumerate() {
-            let sparse = self.block(row.extent.block).is_some_and(|block| block.is_sparse());
-            let is_fine = !sparse && row.extent.bytes >= block_bytes / 2;
+            let block = self.block(row.extent.block);
+            let wasted_bytes = block.as_ref().filter(|block| block.is_sparse()).map_or(0, Block::wasted_bytes);
+            let is_shared = block.is_some_and(|block| block.is_shared());
+            let is_large = row.extent.bytes >= block_bytes / 2 || (is_shared && !row.extent.is_fragment());
+            let is_fine = wasted_bytes == 0 && is_large;
             let mut zeros = match holes {
                 Holes::Fill { oldest_snapshot } if written <= oldest_snapshot => run.small_hole_before(&row.extent),
                 Holes::Fill { .. } => {
@@ -167,7 +178,9 @@ impl<'a> ReadView<'a> {
                 (run, zeros) = (ExtentRun::new(file), 0);
             }
             if !is_fine {
-                run.push(zeros, row, sparse);
+                run.push(zeros, row);
+                run.wasted_bytes = run.wasted_bytes.max(wasted_bytes);
+                run.shared_bytes += if is_shared { row.extent.bytes.into() } else { 0 };
             }
         }
         CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next, has_young_holes }
@@ -199,13 +212,15 @@ impl Draft {
     }
 
     /// Swaps a run for `block` of `txn`, which holds its bytes. Returns false, having written nothing, if the run has
-    /// changed since it was planned.
+    /// changed since it was planned, or if the file is being folded.
     ///
     /// Extents become one row only where no open transaction can tell their versions apart, so the caller gives the
     /// `oldest_snapshot` of any that may still commit. A later one can cause a needless conflict, and nothing worse.
     pub fn compact(&mut self, run: &ExtentRun, txn: TxnId, block: &NewBlock, oldest_snapshot: Position) -> bool {
         let (file, id) = (run.file, BlockId { txn, index: block.index });
-        let Some(old) = self.view().unchanged_extents(run) else { return false };
+        // Zeros could otherwise fill a hole that the fold has cut off, and passed.
+        let shape = self.view().shape(file).filter(|shape| shape.log.is_none_or(|log| log.fold.is_none()));
+        let Some((shape, old)) = shape.zip(self.view().unchanged_extents(run)) else { return false };
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
             return false;
         }
@@ -229,10 +244,11 @@ impl Draft {
                 new.push(row);
             }
         }
-        let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        let mut references = References::default();
         references.admit(id, block);
         old.into_iter().for_each(|stored| self.remove_extent(file, &shape, stored, &mut references));
         new.into_iter().for_each(|row| self.add_extent(file, &shape, row, &mut references));
+        self.note_new_base(file, &shape, shape.clone());
         // The swap may leave a block sparse whose other extents the pass has gone by.
         for file in self.settle(references) {
             self.queue_fragmented(file);

@@ -60,6 +60,23 @@ pub(crate) enum DeferredWork {
     CountFolder {
         folder: InodeId,
     },
+    /// Removes the patches from `first` up to `until`, which count no more. The file may be gone. Since format 8.
+    DropPatches {
+        file: InodeId,
+        first: u64,
+        until: u64,
+    },
+    /// The rest of a `Recopy`, for the file's patches from `first` on. Since format 8.
+    RecopyPatches {
+        file: InodeId,
+        first: u64,
+    },
+}
+
+impl DeferredWork {
+    fn is_recopy(&self) -> bool {
+        matches!(self, Self::Recopy { .. } | Self::RecopyPatches { .. })
+    }
 }
 
 pub(crate) fn work_key(number: u64) -> Key {
@@ -85,7 +102,8 @@ impl Draft {
     /// Drops from the front of `items` those that are done, and up to `limit` more that change no file's copies or coding.
     pub fn skip_to_recopy(&self, items: &mut Range<u64>, limit: usize) {
         items.start = items.start.max(self.counters.work_done);
-        let is_other = |&number: &u64| !matches!(self.view().get(&work_key(number)), Some(DeferredWork::Recopy { .. }));
+        let is_other =
+            |&number: &u64| !self.view().get(&work_key(number)).is_some_and(|it: DeferredWork| it.is_recopy());
         items.start += items.clone().take(limit).take_while(is_other).count() as u64;
     }
 
@@ -107,10 +125,12 @@ impl Draft {
                 DeferredWork::ForgetTombstones { after } => self.forget_tombstones(after, budget),
                 DeferredWork::CountUsage => self.count_usage(budget),
                 DeferredWork::CountFolder { folder } => (self.count_folder(folder, budget), None),
+                DeferredWork::DropPatches { file, first, until } => self.drop_patches(file, first..until, budget),
+                DeferredWork::RecopyPatches { file, first } => self.recopy_patches(file, first, budget),
             };
             match rest {
                 // It keeps its number, by which `wait-safe` waits for it.
-                Some(rest @ DeferredWork::Recopy { .. }) => {
+                Some(rest) if rest.is_recopy() => {
                     self.counters.work_done -= 1;
                     self.set(work_key(self.counters.work_done), &rest);
                 }
@@ -218,6 +238,11 @@ impl Draft {
     fn dismantle_file(&mut self, file: InodeId, offset: u64, budget: usize) -> (usize, Option<DeferredWork>) {
         let (extents, resume) = self.extents_from(file, offset, budget);
         let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        if shape.has_patches() {
+            let mut unpatched = shape.clone();
+            self.discard_patches(file, &mut unpatched);
+            self.note_new_base(file, &shape, unpatched);
+        }
         extents.iter().for_each(|&stored| self.remove_extent(file, &shape, stored, &mut references));
         self.settle(references);
         let row_kib = if resume.is_none() { self.remove_inode(file) } else { 0 };
@@ -248,12 +273,17 @@ impl Draft {
             self.add_extent(file, &shape, ExtentRow { copies, coding, ..stored.row }, &mut references);
         }
         self.settle(references);
-        (extents.len(), resume.map(|offset| DeferredWork::Recopy { file, offset }))
+        let patches = shape.has_patches().then_some(DeferredWork::RecopyPatches { file, first: 0 });
+        if patches.is_some() {
+            // A step of folding that was planned on the old rows must fail.
+            self.note_new_base(file, &shape, shape.clone());
+        }
+        (extents.len(), resume.map(|offset| DeferredWork::Recopy { file, offset }).or(patches))
     }
 
     /// Up to `limit` extents, and where to go on if there may be more.
     fn extents_from(&self, file: InodeId, offset: u64, limit: usize) -> (Vec<StoredExtent>, Option<u64>) {
-        let extents: Vec<_> = self.view().stored_extents(file, offset..self.view().size(file)).take(limit).collect();
+        let extents: Vec<_> = self.view().stored_extents(file, offset..u64::MAX).take(limit).collect();
         let resume = extents.get(limit - 1).map(|last| last.row.extent.end());
         (extents, resume)
     }

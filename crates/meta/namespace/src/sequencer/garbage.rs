@@ -1,5 +1,5 @@
-//! MVCC garbage collection: dropping the row versions that no pinned snapshot can see. Dropping an extent's version
-//! also releases its reference to a block.
+//! MVCC garbage collection: dropping the row versions that no pinned snapshot can see. Dropping a version of an extent or
+//! a patch also releases its reference to a block.
 //!
 //! A page of garbage is worked out on any thread, so that the sequencer only has to record the drops and update each
 //! block once.
@@ -7,9 +7,9 @@
 use pactfs_store::Superseded;
 use pactfs_types::{BlockId, Position};
 
-use crate::rows::extents::ExtentRow;
-use crate::rows::key::{Key, Table};
-use crate::rows::view::{ReadView, decode};
+use crate::rows::key::Key;
+use crate::rows::patches::block_use;
+use crate::rows::view::ReadView;
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
 
@@ -26,8 +26,8 @@ impl Garbage {
         let mut references = References::default();
         let versions = versions.into_iter().map(|Superseded { key, from, value, .. }| {
             let key = Key::from(key);
-            if key.is_in(Table::Extent) {
-                references.count_superseded(decode::<ExtentRow>(&value).extent.block, -1);
+            if let Some(used) = block_use(&key, &value) {
+                references.count_superseded(used.furthest.block, -1);
             }
             (key, from)
         });
@@ -36,9 +36,9 @@ impl Garbage {
 }
 
 impl ReadView<'_> {
-    /// The block that this version refers to, if it is an extent's.
+    /// The block that this version refers to, if it is an extent's or a patch's.
     pub fn block_of(version: &Superseded) -> Option<BlockId> {
-        Key::from_bytes(&version.key).is_in(Table::Extent).then(|| decode::<ExtentRow>(&version.value).extent.block)
+        block_use(&Key::from_bytes(&version.key), &version.value).map(|used| used.furthest.block)
     }
 }
 

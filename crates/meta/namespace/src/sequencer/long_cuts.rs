@@ -15,7 +15,6 @@ impl Draft {
             self.defer(&DeferredWork::DropExtents { file, era, after });
         }
         shape.begin_era(self.position(), offset);
-        self.extent_cache.borrow_mut().cut(file, offset);
     }
 
     pub(crate) fn drop_extents(

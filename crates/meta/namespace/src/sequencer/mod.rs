@@ -12,18 +12,18 @@ pub(crate) mod blocks;
 pub(crate) mod coding;
 pub(crate) mod compaction;
 pub(crate) mod deferred_work;
-pub(crate) mod extent_cache;
 mod extent_edits;
+pub(crate) mod folding;
 pub(crate) mod garbage;
 mod homes;
 mod long_cuts;
 pub(crate) mod overwrites;
+pub(crate) mod patching;
 pub(crate) mod removers;
 mod tombstone_gc;
 pub(crate) mod totals;
 mod usage;
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -37,9 +37,9 @@ use serde::Serialize;
 
 use crate::limits::{COMMIT_BYTES_MAX, MUTATION_OVERHEAD_BYTES};
 use crate::rows::changes::FirstChange;
-use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::{DecidedRows, Latest};
+use crate::rows::patch_index::PatchIndex;
 use crate::rows::quotas::Tally;
 use crate::rows::recent_writes::RecentWrites;
 use crate::rows::tombstones::NamedSnapshots;
@@ -47,13 +47,14 @@ use crate::rows::view::{Overlay, ReadView, Undo};
 use crate::rows::{ChangeTime, Counters, Inode, InodeActivity, format_for};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
-use crate::sequencer::extent_cache::ExtentCache;
 use crate::sequencer::overwrites::Overwrites;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 pub(crate) const ROOT_OWNER: &str = "admin";
 /// The most rows that a usual commit writes.
 const USUAL_WRITES_MAX: usize = 160;
+/// Validation mostly looks at the latest patches, so the sequencer needs only a small index of its own.
+const OWN_INDEX_BYTES_MAX: usize = 64 << 20;
 
 /// Where a commit stops dealing with extents and names itself.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +70,10 @@ pub struct Thresholds {
     pub counted_names_max: usize,
     /// The most folders whose totals a commit changes, besides those that hold its names and files.
     pub climbed_folders_max: usize,
+    /// A commit that overwrites this many separate ranges of a file stores them as a [patch](crate::rows::patches).
+    pub patched_ranges_min: usize,
+    /// Once a file has this many writes in patches, its commits wait for folding.
+    pub unfolded_writes_max: u64,
 }
 
 impl Thresholds {
@@ -78,6 +83,8 @@ impl Thresholds {
         round_extents_max: PAGE_MAX as usize,
         counted_names_max: 16_384,
         climbed_folders_max: 100_000,
+        patched_ranges_min: 4,
+        unfolded_writes_max: 1 << 21,
     };
 
     /// Lets tests take the paths of huge files with small ones.
@@ -114,7 +121,7 @@ impl Sequencer {
             recent: RecentWrites::new(applied),
             authors: Authors::default(),
             overwrites: Overwrites::after(applied),
-            extent_cache: RefCell::default(),
+            patch_index: PatchIndex::within(OWN_INDEX_BYTES_MAX),
             named_snapshots,
             counters,
             balances: Balances::default(),
@@ -204,7 +211,7 @@ pub struct Draft {
     pub(crate) recent: RecentWrites,
     pub(crate) authors: Authors,
     pub(crate) overwrites: Overwrites,
-    pub(crate) extent_cache: RefCell<ExtentCache>,
+    patch_index: PatchIndex,
     pub(crate) named_snapshots: NamedSnapshots,
     pub(crate) counters: Counters,
     /// The one in force.
@@ -227,7 +234,7 @@ pub struct Draft {
 impl Draft {
     /// The newest rows, batches in flight and this one included.
     pub fn view(&self) -> ReadView<'_> {
-        ReadView::newest(&self.store).under(&self.layers).guided_by(&self.recent)
+        ReadView::newest(&self.store).under(&self.layers).guided_by(&self.recent, &self.patch_index)
     }
 
     /// The position that this batch will have.
@@ -372,7 +379,6 @@ impl Draft {
         if outcome.is_err() {
             self.layers.last_mut().expect("a batch is always open").restore(undo);
             (self.bytes, self.counters) = (bytes, counters);
-            self.extent_cache.take();
         } else {
             undo.clear();
             undo.shrink_to(USUAL_WRITES_MAX);
@@ -399,9 +405,5 @@ impl Latest for Draft {
 
     fn may_have_changed(&self, key: &Key, since: Position) -> bool {
         self.recent.latest_possible(key) > since
-    }
-
-    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
-        self.newest_extents(file, range)
     }
 }

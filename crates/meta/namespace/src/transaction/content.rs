@@ -111,6 +111,24 @@ impl Patch {
         hidden
     }
 
+    /// Whether this overwrites or punches at least `count` separate ranges of a file of `base_size`.
+    pub fn overwrites_ranges(&self, base_size: u64, count: usize) -> bool {
+        let (kept, mut reached) = (self.cut.map_or(base_size, |cut| cut.min(base_size)), None);
+        let overwriting = self.extents().take_while(|extent| extent.offset < kept);
+        let starts = overwriting.filter(|extent| reached.replace(extent.end()) != Some(extent.offset)).map(drop);
+        starts.chain(self.punched.iter().take_while(|hole| hole.start < kept).map(drop)).take(count).count() == count
+    }
+
+    /// The parts of `hidden`, which is what [`Self::hides`] gave, that are left as holes.
+    pub fn holes_in(&self, hidden: &[Range<u64>]) -> Vec<Range<u64>> {
+        let gaps = hidden.iter().filter(|_| self.punches() || self.cut.is_some()).flat_map(|range| {
+            let written = self.meeting(range.clone()).map(|extent| extent.offset..extent.end());
+            let mut start = range.start;
+            written.chain(iter::once(range.end..range.end)).map(move |it| mem::replace(&mut start, it.end)..it.start)
+        });
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
     /// The parts of `range` in which no hole was punched.
     pub(super) fn unpunched(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let holes = (!range.is_empty()).then(|| self.punched.overlapping(range.clone())).into_iter().flatten();

@@ -333,9 +333,7 @@ impl Transaction {
                 if part.start >= page.end {
                     break;
                 }
-                let extents_in = |range: Range<u64>| {
-                    snapshot.extents(lender, range.clone()).filter_map(move |extent| extent.cut_to(range.clone()))
-                };
+                let extents_in = |range: Range<u64>| snapshot.extents(lender, range);
                 let bytes_of = |extent: FileExtent| u64::from(extent.bytes);
                 let stored_bytes = extents_in(part.clone()).take_while(|&extent| page.add(extent)).map(bytes_of).sum();
                 let read = part.start..part.end.min(page.end);

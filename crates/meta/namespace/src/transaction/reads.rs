@@ -14,9 +14,11 @@ use rustc_hash::FxHashMap;
 
 use super::facts::Fact;
 use super::merge::Merge;
-use crate::rows::extents::{FileExtent, StoredExtent};
+use crate::rows::eras::Shape;
+use crate::rows::extents::FileExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
+use crate::rows::patches::ShownExtent;
 use crate::rows::snapshot::Snapshot;
 use crate::rows::{Inode, InodeActivity, is_size_key};
 
@@ -315,13 +317,14 @@ impl ReadSet {
     }
 
     /// The extents that validation may scan, once for each range that meets them.
-    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: &Snapshot) -> impl Iterator<Item = StoredExtent> {
+    pub fn extents_to_check(&self, latest: &impl Latest, snapshot: &Snapshot) -> impl Iterator<Item = FileExtent> {
         let changed = self.files.iter().filter(move |(file, _)| has_changed(**file, latest, snapshot.position()));
         changed.flat_map(move |(&file, reads)| {
-            reads.ranges.iter().flat_map(move |(&end, &(start, stored_bytes))| {
-                let with_holes = if stored_bytes < end - start { start..end } else { end..end };
-                latest.extents(file, start..end).chain(snapshot.view().stored_extents(file, with_holes))
-            })
+            let suspects = Vec::from_iter(reads.suspect_ranges(file, latest, snapshot));
+            let with_holes = suspects.clone().into_iter().filter(|(range, stored)| *stored < range.end - range.start);
+            let now = latest.view().extents_in(file, u64::MAX, suspects.into_iter().map(|(range, _)| range));
+            now.chain(snapshot.view().extents_in(file, u64::MAX, with_holes.map(|(range, _)| range)))
+                .map(|it| it.extent)
         })
     }
 
@@ -340,8 +343,9 @@ impl ReadSet {
                 Some(moved) => merge.forbids(key).then(|| (Inode::key(moved.parts().take()), Read::Permissions))?,
                 None => {
                     let since = if read.number < checked.reads { checked.at } else { snapshot };
+                    let version = |row| if is_size_key(key) { Shape::resized(&row) } else { row.written };
                     let changed = latest.may_have_changed(key, since)
-                        && latest.view().row(key).map_or(read.present, |row| row.written > snapshot);
+                        && latest.view().row(key).map_or(read.present, |row| version(row) > snapshot);
                     changed.then(|| (key.clone(), read.kind(key)))?
                 }
             };
@@ -383,26 +387,49 @@ impl RowRead {
 }
 
 impl FileReads {
+    /// The ranges that may have changed, each with how many of its bytes were not holes. If only patches have changed the
+    /// file since the snapshot, those are the ranges that one of them meets.
+    fn suspect_ranges(
+        &self,
+        file: InodeId,
+        latest: &impl Latest,
+        snapshot: &Snapshot,
+    ) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let log = (!self.ranges.is_empty()).then(|| latest.view().shape(file)?.log).flatten();
+        let mut later_patches = log.filter(|log| log.base <= snapshot.position()).and_then(|log| {
+            let seen = snapshot.view().shape(file).unwrap_or_default().patches().end;
+            latest.view().patches(file, seen..log.next)
+        });
+        let ranges = self.ranges.iter().map(|(&end, &(start, stored_bytes))| (start..end, stored_bytes));
+        ranges.filter(move |(range, _)| later_patches.as_mut().is_none_or(|it| it.first_in(range.clone()).is_some()))
+    }
+
     /// Bytes whose version is no later than the snapshot read as they did then. So a range is unchanged if it has no later
     /// bytes, and still has all that it had: a truncation or a punch removes bytes without leaving a version.
     fn hold(&self, file: InodeId, latest: &impl Latest, snapshot: &Snapshot) -> bool {
-        let bytes_in = |extent: FileExtent, range: Range<u64>| extent.cut_to(range).map_or(0, |it| u64::from(it.bytes));
-        let kept_bytes = |range: Range<u64>, had_holes: bool| {
-            latest.extents(file, range.clone()).try_fold(0, |sum, StoredExtent { row, written }| {
-                let part = row.extent.cut_to(range.clone()).filter(|_| row.version <= snapshot.position())?;
-                let part = part.offset..part.end();
-                // Compaction may have filled holes since, and its zeros must not make up for bytes that are gone.
-                Some(if had_holes && written > snapshot.position() {
-                    sum + snapshot.view().extents(file, part.clone()).map(|it| bytes_in(it, part.clone())).sum::<u64>()
-                } else {
-                    sum + (part.end - part.start)
-                })
-            })
+        let end = self.ranges.last_key_value().map_or(0, |(&end, _)| end);
+        let (mut now, mut then) = (None, None);
+        let mut kept_bytes = |mut range: Range<u64>, had_holes: bool| {
+            let (now, mut sum) = (now.get_or_insert_with(|| latest.view().file_cursor(file, end)), 0);
+            while let Some(ShownExtent { extent, version, .. }) = now.as_mut().and_then(|it| it(range.clone())) {
+                let mut part = (version <= snapshot.position()).then(|| extent.offset..extent.end())?;
+                range.start = part.end;
+                if !had_holes {
+                    sum += part.end - part.start;
+                    continue;
+                }
+                // Holes may have been filled with zeros since, which must not make up for bytes that are gone.
+                let then = then.get_or_insert_with(|| snapshot.view().file_cursor(file, end));
+                while let Some(ShownExtent { extent, .. }) = then.as_mut().and_then(|it| it(part.clone())) {
+                    (part.start, sum) = (extent.end(), sum + u64::from(extent.bytes));
+                }
+            }
+            Some(sum)
         };
         !self.is_whole
-            && latest.view().size(file) >= self.size_at_least
-            && self.ranges.iter().all(|(&end, &(start, stored_bytes))| {
-                kept_bytes(start..end, stored_bytes < end - start) == Some(stored_bytes)
+            && (self.size_at_least == 0 || latest.view().size(file) >= self.size_at_least)
+            && self.suspect_ranges(file, latest, snapshot).all(|(range, stored_bytes)| {
+                kept_bytes(range.clone(), stored_bytes < range.end - range.start) == Some(stored_bytes)
             })
     }
 }

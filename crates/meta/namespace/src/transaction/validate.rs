@@ -27,13 +27,13 @@ use super::resolve::{STICKY, WRITE};
 use crate::rows::key::Table;
 use crate::rows::latest::DecidedRows;
 use crate::rows::{Inode, is_size_key};
-use crate::sequencer::Draft;
+use crate::sequencer::{Draft, Thresholds};
 use pactfs_types::{Conflict, Error, InodeId, Read, Result};
 
 use super::Transaction;
 
 use super::{Contested, Merge};
-use crate::rows::extents::StoredExtent;
+use crate::rows::extents::FileExtent;
 
 /// How many stale reads are looked at, to choose the one that a conflict reports.
 const STALE_COMPARED_MAX: usize = 64;
@@ -46,7 +46,7 @@ impl Transaction {
         self.first_conflict(draft, &merge).map_or(Ok(merge), Err)
     }
 
-    pub(crate) fn extents_to_check(&self, draft: &Draft) -> impl Iterator<Item = StoredExtent> {
+    pub(crate) fn extents_to_check(&self, draft: &Draft) -> impl Iterator<Item = FileExtent> {
         self.reads.extents_to_check(draft, &self.snapshot)
     }
 
@@ -114,5 +114,12 @@ impl Transaction {
     /// The files whose bytes the commit changes, other than those that it makes.
     pub fn edited_files(&self) -> impl Iterator<Item = InodeId> {
         self.writes.contents.keys().copied().filter(|&file| !self.made(file))
+    }
+
+    /// Whether it would add patches to a file that has too many already, and so should wait until some are folded.
+    pub fn awaits_folding(&self, thresholds: &Thresholds) -> bool {
+        let log_of = |file| self.snapshot.newest().shape(file)?.log;
+        !self.only_frees()
+            && self.edited_files().filter_map(log_of).any(|log| log.backlog() >= thresholds.unfolded_writes_max)
     }
 }

@@ -2,6 +2,7 @@
 
 use pactfs_namespace::{Copies, NewBlock};
 use pactfs_types::ErrorKind::{Invalid, NoSpace, NotFound};
+use pactfs_types::Format;
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, NOTE_BYTES_MAX, Op, Piece, WriteAt};
 
@@ -148,13 +149,18 @@ fn a_transaction_that_has_read_too_much_reads_on_but_cannot_write() {
 }
 
 #[test]
-fn a_file_too_fragmented_to_overwrite_in_one_commit_can_still_be_truncated_and_removed() {
-    too_fragmented().play("now rm /f");
-    too_fragmented().play("now truncate /f 0");
+fn a_file_too_fragmented_to_overwrite_in_format_7_can_still_be_truncated_and_removed() {
+    too_fragmented(Format(7), "no_space").play("now rm /f");
+    too_fragmented(Format(7), "no_space").play("now truncate /f 0");
 }
 
-fn too_fragmented() -> Script {
-    let mut script = Script::new();
+#[test]
+fn from_format_8_on_such_an_overwrite_is_a_patch() {
+    too_fragmented(Format(8), "").play("now read /f 209998 9 => xx");
+}
+
+fn too_fragmented(format: Format, overwrite_gives: &str) -> Script {
+    let mut script = Script::in_format(format);
     let fs = &mut script.play("now create /f").fs;
     for _ in 0..3 {
         let mut txn = fs.begin("admin");
@@ -164,7 +170,7 @@ fn too_fragmented() -> Script {
             .commit(&txn, &[NewBlock { index: 0, bytes: 1, checksum: Default::default(), copies: copies(2) }])
             .unwrap();
     }
-    let overwrite = format!("now write /f 0 {} => no_space", "x".repeat(210_000));
+    let overwrite = format!("now write /f 0 {} => {overwrite_gives}", "x".repeat(210_000));
     script.play(&overwrite);
     script
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use pactfs_namespace::{
-    Copies, DecidedRows, Draft, ExtentRun, Garbage, NewBlock, ReadView, Sequencer, Snapshot, Thresholds, Transaction,
-    recount,
+    Copies, DecidedRows, Draft, ExtentRun, FoldStep, Garbage, Gathering, NewBlock, ReadView, Sequencer, Snapshot,
+    Thresholds, Transaction, recount,
 };
 use pactfs_store::{Store, Superseded};
 use pactfs_types::batch::Batch;
@@ -128,6 +128,11 @@ impl Filesystem {
         let ops: Vec<Op> = step.iter().map(|action| self.store_bytes(txn.id(), action)).collect();
         let answers = txn.run(&ops).map_err(|error| error.kind)?;
         Ok(ops.iter().zip(answers).map(|(op, answer)| self.see(txn.id(), op, answer)).collect())
+    }
+
+    /// Stores the first block of a transaction.
+    pub fn store_block(&mut self, txn: TxnId, bytes: Vec<u8>) {
+        self.stored.insert(BlockId { txn, index: 0 }, bytes);
     }
 
     /// Every other write shares a block with the one before, as a client's small writes do.
@@ -259,18 +264,39 @@ impl Filesystem {
 
     /// Plays the block manager: stores a run's bytes as one block, and asks for the swap.
     pub fn compact(&mut self, run: &ExtentRun, oldest_snapshot: Position) -> bool {
+        let (txn, block) = self.gather(run);
+        self.draft().compact(run, txn, &block, oldest_snapshot)
+    }
+
+    /// The same for a step of folding.
+    pub fn fold(&mut self, step: &FoldStep) -> bool {
+        let stored = step.gathered().map(|run| self.gather(run));
+        self.draft().fold(step, stored.as_ref().map(|(txn, block)| (*txn, block)))
+    }
+
+    /// Folds all of a file's patches, and returns the steps that it took.
+    pub fn fold_all(&mut self, file: InodeId, rows: usize, gathering: Option<Gathering>) -> Vec<FoldStep> {
+        self.draft().begin_fold(file);
+        let steps = std::iter::from_fn(|| {
+            self.decide_all();
+            self.view().plan_fold(file, rows, gathering).inspect(|step| assert!(self.fold(step)))
+        });
+        steps.collect()
+    }
+
+    fn gather(&mut self, run: &ExtentRun) -> (TxnId, NewBlock) {
         let txn = self.next_id();
         let bytes = run.extents().zip(run.zeros_after()).flat_map(|(e, zeros)| {
             [&self.stored[&e.block][e.block_offset as usize..][..e.bytes as usize], &vec![0; zeros as usize]].concat()
         });
-        self.stored.insert(BlockId { txn, index: 0 }, bytes.collect());
+        self.store_block(txn, bytes.collect());
         let block = NewBlock {
             index: 0,
             bytes: run.bytes(),
             checksum: Default::default(),
             copies: copies(run.copies_wanted().into()),
         };
-        self.draft().compact(run, txn, &block, oldest_snapshot)
+        (txn, block)
     }
 
     pub fn stat(&mut self, path: &str) -> Result<Stat> {

@@ -20,6 +20,7 @@ mod links;
 mod merging;
 mod model;
 mod operations;
+mod patches;
 mod permissions;
 mod quotas;
 mod racing_links;

@@ -1,4 +1,4 @@
-//! Random concurrent transactions, raced against pipelining, pruning, deferred work, compaction and failovers.
+//! Random concurrent transactions, raced against pipelining, pruning, deferred work, folding, compaction and failovers.
 //!
 //! Each answer must be what an oracle gives on the transaction's snapshot. Each commit must give all the same answers
 //! again when the oracle runs it alone, in commit order. The harness recounts every reference after every batch, and
@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use pactfs_namespace::{Counters, ExtentRun, Garbage, Holes, Key, Table, Thresholds, Transaction};
+use pactfs_namespace::{
+    Counters, ExtentRun, FileExtent, FoldStep, Garbage, Gathering, Holes, Key, ReadView, Table, Thresholds, Transaction,
+};
 use pactfs_store::Superseded;
 use pactfs_types::op::{Detail, Kind, Op, WriteAt};
-use pactfs_types::{ErrorKind, Format, Formats, Position};
+use pactfs_types::{ErrorKind, Format, Formats, InodeId, Position};
 use rand::prelude::*;
 
 use crate::harness::{Action, BLOCK_BYTES, Filesystem, Outcome, Seen};
@@ -62,6 +64,9 @@ struct World {
     /// Found earlier and acted on late, and sometimes twice.
     unseen: (Position, Vec<Superseded>),
     planned: Option<ExtentRun>,
+    planned_fold: Option<FoldStep>,
+    /// Each base that a file has been seen to have.
+    bases: BTreeMap<(InodeId, Position), Vec<FileExtent>>,
     tally: Tally,
     /// It began in format 1, and so keeps to the operations which that has.
     is_upgraded: bool,
@@ -74,6 +79,10 @@ struct Tally {
     commits: u32,
     conflicts: u32,
     compactions: u32,
+    /// Folds that ended, steps that gathered, and steps that came too late.
+    folds: u32,
+    gatherings: u32,
+    stale_steps: u32,
     /// How many transactions staged something and then committed.
     adopted: u32,
     abandoned: u32,
@@ -97,6 +106,8 @@ impl World {
             open: vec![],
             unseen: Default::default(),
             planned: None,
+            planned_fold: None,
+            bases: BTreeMap::new(),
             tally,
             is_upgraded,
             is_limited: false,
@@ -315,7 +326,51 @@ impl World {
         self.planned = file.and_then(|file| self.fs.view().plan_compaction(file.inode, 0, BLOCK_BYTES, holes).run);
     }
 
+    /// Takes some steps of one file's fold, and leaves the next one planned, to be applied late.
+    fn fold(&mut self) {
+        let Some(file) = self.fs.view().patched_files(None).choose(&mut self.rng).map(|it| it.file) else { return };
+        for steps_left in (0..self.pick(&[1, 2, 9])).rev() {
+            if let Some(step) = self.planned_fold.take() {
+                let is_applied = self.fs.fold(&step);
+                self.tally.folds += u32::from(is_applied && step.is_last());
+                self.tally.gatherings += u32::from(is_applied && step.gathered().is_some());
+                self.tally.stale_steps += u32::from(!is_applied);
+            }
+            self.fs.draft().begin_fold(file);
+            if steps_left > 0 {
+                self.seal();
+                self.fs.decide_all();
+            }
+            // Safety must not rest on the caller knowing the oldest snapshot.
+            let holes = self.pick(&[None, Some(Holes::Keep), Some(Holes::Fill { oldest_snapshot: Position::NEWEST })]);
+            let (rows, block_bytes) = (self.pick(&[1, 2, 4, 50]), self.pick(&[16, BLOCK_BYTES]));
+            self.planned_fold =
+                self.fs.view().plan_fold(file, rows, holes.map(|holes| Gathering { block_bytes, holes }));
+        }
+    }
+
+    /// At every snapshot, an id names one base, and that shows through the pages that are not patched.
+    fn check_base(&mut self) {
+        let (path, applied) = (self.path(), self.fs.store.applied());
+        let Ok(file) = self.fs.stat(&path).map(|stat| stat.inode) else { return };
+        for position in self.snapshots().into_iter().chain([applied]) {
+            let view = ReadView::at(&self.fs.store, position);
+            let Some(base) = view.base(file) else { continue };
+            let extents = Vec::from_iter(view.base_extents(file, 0..u64::MAX));
+            assert_eq!(*self.bases.entry((file, base.id)).or_insert_with(|| extents.clone()), extents);
+            if view.patched_pages(file).unwrap().bits.iter().all(|&byte| byte == 0) && base.size > 0 {
+                assert_eq!(Vec::from_iter(view.extents(file, 0..base.size)), extents);
+            }
+        }
+    }
+
     fn act(&mut self) {
+        if self.fs.thresholds.patched_ranges_min < Thresholds::USUAL.patched_ranges_min {
+            self.check_base();
+        }
+        if self.fs.view().patched_files(None).next().is_some() && self.rng.random_ratio(1, 12) {
+            return self.fold();
+        }
         let index = self.rng.random_range(0..self.open.len().max(1));
         match self.rng.random_range(0..100) {
             0..14 if self.open.len() < 5 => self.begin(),
@@ -475,6 +530,32 @@ fn so_are_both_if_every_truncation_begins_an_era() {
 }
 
 #[test]
+fn so_are_edits_that_are_patches_wherever_their_folding_stops() {
+    check_patched(Workload::Bytes, 1, Thresholds::USUAL);
+}
+
+#[test]
+fn so_are_edits_of_which_only_some_begin_patches() {
+    check_patched(Workload::Bytes, 2, Thresholds::LEAST);
+}
+
+#[test]
+fn so_are_copies_of_patched_files() {
+    check_patched(Workload::Copies, 1, Thresholds::USUAL);
+    check_patched(Workload::Ranges, 1, Thresholds::USUAL);
+}
+
+#[test]
+fn so_are_staged_copies_of_patched_files() {
+    check_patched(Workload::Loans, 1, Thresholds::LEAST);
+}
+
+fn check_patched(workload: Workload, patched_ranges_min: usize, others: Thresholds) {
+    let tally = check_with(workload, Thresholds { patched_ranges_min, ..others });
+    assert!(tally.folds > 5 && tally.gatherings > 5 && tally.stale_steps > 0, "{tally:?}");
+}
+
+#[test]
 fn so_are_copies_that_are_staged_while_all_else_goes_on() {
     let Tally { adopted, abandoned, .. } = check_with(Workload::Copies, Thresholds::LEAST);
     assert!(adopted > 50 && abandoned > 50, "{adopted} were adopted, and {abandoned} abandoned");
@@ -573,9 +654,11 @@ fn usage_is_counted_exactly_after_an_upgrade_while_all_else_goes_on() {
 /// exactly if it reads differently, or if zeros that compaction stored there have been punched or cut off.
 #[test]
 fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
-    for (seed, fills_holes) in (0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
+    let kinds = [(false, false), (true, false), (false, true), (true, true)];
+    for (seed, (fills_holes, is_patched)) in (0..200).flat_map(|seed| kinds.map(|kind| (seed, kind))) {
         let (mut rng, mut script) = (StdRng::seed_from_u64(seed), Script::new());
         let fs = &mut script.play("now create /f").fs;
+        fs.thresholds.patched_ranges_min = if is_patched { 1 } else { usize::MAX };
         let (mut readers, mut removals) = (Vec::new(), Vec::new());
         for byte in 1..=40 {
             let (path, data) = ("/f".parse().unwrap(), vec![byte; rng.random_range(1..6)]);
@@ -604,8 +687,16 @@ fn a_read_conflicts_exactly_if_it_would_now_read_differently() {
 
             let (file, oldest_snapshot) = (fs.inode("/f"), readers[0].0.snapshot());
             let holes = if fills_holes { Holes::Fill { oldest_snapshot } } else { Holes::Keep };
-            if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES, holes).run {
-                assert!(fs.compact(&run, oldest_snapshot));
+            let fold = (is_patched && rng.random_ratio(1, 2)).then(|| fs.draft().begin_fold(file)).flatten();
+            if let Some(fold) = fold {
+                fs.decide_all();
+                let gathering =
+                    (fold.newest <= oldest_snapshot).then_some(Gathering { block_bytes: BLOCK_BYTES, holes });
+                let step = fs.view().plan_fold(file, rng.random_range(1..8), gathering).unwrap();
+                assert!(fs.fold(&step));
+            } else if let Some(run) = fs.view().plan_compaction(file, 0, BLOCK_BYTES, holes).run {
+                let is_folding = fs.view().patched_files(None).any(|file| file.is_folding);
+                assert_eq!(fs.compact(&run, oldest_snapshot), !is_folding);
             }
             if readers.len() > 5 {
                 let (reader, read, seen, range) = readers.remove(0);
