@@ -20,6 +20,7 @@ mod sort;
 mod space;
 mod storm;
 mod stream;
+mod swarm;
 mod synthetic;
 mod testbed;
 mod writes;
@@ -64,6 +65,9 @@ enum Name {
     /// 6,000 tasks at once each write two files and rename their folder, and 40 jobs publish
     #[command(after_help = "Example:\n  pactfs bench storm --troubled")]
     Storm(storm::StormArgs),
+    /// 256 clients make the calls of 24,576 of the night's tasks, with no processes: what does one cost the sequencer?
+    #[command(after_help = "Example:\n  pactfs bench swarm --mix patch --linger 20")]
+    Swarm(swarm::SwarmArgs),
     /// Grows a namespace of synthetic block records, and measures rates, memory, disk and recoveries at each size
     #[command(after_help = "Example:\n  pactfs bench namespace --files 1000000,10000000")]
     Namespace(namespace::NamespaceArgs),
@@ -120,6 +124,7 @@ impl Bench {
                 Name::Night(options) => night::run(testbed, options, seed, self.scale).await,
                 Name::Pipelines(options) => pipelines::run(testbed, options, seed, self.scale).await,
                 Name::Storm(options) => storm::run(&testbed()?, options, seed, self.scale).await,
+                Name::Swarm(options) => swarm::run(&testbed()?, options, seed, self.scale).await,
                 Name::Namespace(options) => namespace::run(&testbed()?, options).await,
                 Name::Meta => meta::run(&testbed()?, self.scale).await,
                 Name::Overload(options) => overload::run(&testbed()?, options, seed, self.scale).await,

@@ -19,6 +19,16 @@ fn a_bare_night_runs_whatever_the_program_is_called() {
     run().succeeded();
 }
 
+/// Thirty-two writes as extents would take about 9,000 bytes, with their pruning.
+#[test]
+fn a_swarm_gives_right_answers_and_a_patch_task_adds_few_bytes_to_its_batch() {
+    let swarm = "pactfs --json --cluster $PACTFS_CLUSTER bench swarm --scale 0.02 --linger 0";
+    let cluster = Cluster::with(small());
+    cluster.sh(swarm);
+    let report: Value = serde_json::from_str(&cluster.sh(&format!("{swarm} --mix patch"))).unwrap();
+    assert!(report["batch_bytes_per_task"].as_f64().unwrap() < 2000.0, "{report}");
+}
+
 #[test]
 fn the_help_and_the_flags_reach_the_benchmarks_and_their_tasks_run_on_workers() {
     let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(2), ..small() });
