@@ -58,7 +58,7 @@ async fn until_admitted<T>(ask: impl AsyncFn() -> Result<T, Refusal>) -> Result<
     }
 }
 
-/// Each of eve's commits is refused, but only after the sequencer has scanned 200,000 extents.
+/// Each of eve's commits names bytes that she has not stored. It is refused only after the sequencer has scanned 200,000 extents.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn others_commits_pass_a_users_queue_of_long_ones() {
     let target = Target::new();
@@ -86,7 +86,7 @@ async fn others_commits_pass_a_users_queue_of_long_ones() {
     };
     let mut overwrites = FuturesUnordered::from_iter(prepared.into_iter().map(commit));
     let first = overwrites.next().await.unwrap();
-    assert!(matches!(&first, Err(Refusal::Failed(it)) if it.message.contains("200000 extents")), "{first:?}");
+    assert!(matches!(&first, Err(Refusal::Failed(it)) if it.message.contains("past the end of block")), "{first:?}");
 
     let ada = target.peer(Role::User, "ada");
     let mkdir = vec![Op::Mkdir { path: path("/adas"), parents: false, mode: None }];
