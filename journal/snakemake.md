@@ -13,7 +13,7 @@ only the rule's command passed 25 of 25, but a `run:` rule has no command: it is
 | Wrap only the command, and refuse `run:` rules | Not built. It refuses ordinary Snakefiles, and a command that lists a folder still conflicts |
 | The whole job in a mounted transaction, with `.snakemake` on the local disk | Tried by hand, below |
 | A kind of transaction whose listings are not validated | Reasoned, not built. `os.walk` also looks up names, which guard the tree's structure, and so must be validated |
-| **An overlay: the job's snapshot below, the worker's disk above, and a copy of the upper layer into the transaction at the end** | Kept |
+| **An overlay: the job's snapshot below, the worker's disk above, and a copy of the upper layer into the transaction at the end** | Kept until 0.8.0: see [the last section](#a-mount-in-place-of-the-overlay) |
 
 The second option was tried without a plugin. Twelve `run:` jobs of a second each, with outputs in one folder, were started together, each under
 `pactfs run --retries 20 --mount` with a tmpfs over `.snakemake`. Each case was run once.
@@ -80,3 +80,38 @@ Left to try:
 - **True link counts.** On a plain overlay `cp -a n a` then unlinks its target, `>` and `>>` copy it up, and `mv d e` keeps the links within `d`. That loses the overlay's mark of origin, for which a record of copy-ups could stand in. Only that fact has been shown.
 - A record for each task and not each account, with the order of opens and copy-ups, would tell a stale read from a sound one.
 - A mount of pactfs in a transaction, in place of the overlay, has real hard links.
+
+## A mount in place of the overlay
+
+Twelve listed bugs came from guessing at a rule's deeds from the overlay's leftovers. In 0.8.0 a rule runs on a mount of its transaction, and `task.py` went from 482 lines to 100.
+All the tests of those bugs passed at the first run, with no change to them.
+
+**Unvalidated reads.** The first table rejected them because lookups guard the tree's structure. That was wrong: an operation that writes walks its own path again, and records that.
+Three things had to follow. The cache of the last walk must not be filled by an unrecorded one. A held file's way is recorded when it is written. And every `mkdir` merges with a rival's,
+since a mount cannot see the `-p`.
+
+**After a clash**, the options were:
+
+| | |
+|---|---|
+| Run the rule again, as after any conflict | Simplest. But `rm -r` would then remove what others had added, and rules that all write `Log.out` would run one at a time, in silence |
+| Always fail | Twelve rules that each build one index, or add one line, succeed today |
+| **Ask for the clashes before the commit, and compare bytes** | Kept. It is the overlay's rule, in 60 lines of the worker |
+
+A rival that commits between that question and our commit makes the rule run again. The rule then starts after the rival's change, so nothing is overwritten that was written while it ran.
+
+**Logs of a failed rule.** An operation that rolls a transaction back would have let them commit exactly. We did not build it, because a straggler's write after the rollback would commit too.
+The attempt aborts, the logs travel among its kept files, and the executor stores them. That bounds them at 64 MiB compressed.
+
+**Who mounts.** With `mount = true` the task does, in a user namespace that can show one group. There `chmod g+w` or `sed -i` would take a project's rights away, and tasks' accounts need `/dev/fuse`.
+So with `mount_at` the worker serves the mount, and the command's own process binds it at the submitter's folder before it drops its privileges.
+
+**`own_data` stays**, marks and all, because the new keys need format 8. Without the marks the old plugin would go wrong in silence until the upgrade is finalized.
+
+| one rule, dev profile, a machine at load 30; two alternate runs, s | overlay | mount |
+|---|---|---|
+| does nothing | 4.0, 4.0 | 5.9, 4.7 |
+| writes 2,000 small files | 11.4, 17.5 | 17.3, 15.2 |
+| writes 1 GB of zeros | 6.2, 6.9 | 6.2, 6.5 |
+
+So small files cost about as before, since the overlay started `pactfs` several times for each. What is lost: rules no longer share a worker's cache of a reference, as they did through `data`.

@@ -928,27 +928,27 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
-| [snakemake-cannot-remove-an-unreadable-file](snakemake-cannot-remove-an-unreadable-file.md) | A Snakemake rule cannot remove a file that its submitter may not read (open) |
-| [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group (open) |
-| [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs (open) |
-| [snakemake-copy-onto-a-hard-link-keeps-it-linked](snakemake-copy-onto-a-hard-link-keeps-it-linked.md) | A Snakemake rule's `cp -a` onto a hard link can leave it linked (open) |
-| [snakemake-copy-onto-a-linked-file-writes-into-a-backup](snakemake-copy-onto-a-linked-file-writes-into-a-backup.md) | A Snakemake rule's copy onto a hard link overwrites a backup (open) |
+| [snakemake-cannot-remove-an-unreadable-file](snakemake-cannot-remove-an-unreadable-file.md) | A Snakemake rule cannot remove a file that its submitter may not read |
+| [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group |
+| [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs |
+| [snakemake-copy-onto-a-hard-link-keeps-it-linked](snakemake-copy-onto-a-hard-link-keeps-it-linked.md) | A Snakemake rule's `cp -a` onto a hard link can leave it linked |
+| [snakemake-copy-onto-a-linked-file-writes-into-a-backup](snakemake-copy-onto-a-linked-file-writes-into-a-backup.md) | A Snakemake rule's copy onto a hard link overwrites a backup |
 | [snakemake-cp-a-overwrites-a-hard-linked-backup](snakemake-cp-a-overwrites-a-hard-linked-backup.md) | A Snakemake rule's `cp -a` overwrote a hard-linked backup |
 | [snakemake-equal-appends-are-lost](snakemake-equal-appends-are-lost.md) | Snakemake jobs that appended the same line added it once |
 | [snakemake-failed-update-undoes-others-writes](snakemake-failed-update-undoes-others-writes.md) | A failed Snakemake job undid others' writes |
 | [snakemake-job-is-refused-for-anothers-use-of-a-link](snakemake-job-is-refused-for-anothers-use-of-a-link.md) | A Snakemake job was refused for another's use of a hard link |
 | [snakemake-moved-folder-loses-a-chmod](snakemake-moved-folder-loses-a-chmod.md) | A Snakemake rule's `chmod` in a moved folder was lost |
-| [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links (open) |
-| [snakemake-other-link-shows-old-size](snakemake-other-link-shows-old-size.md) | In a Snakemake rule, a file's other hard link shows its old size and mode (open) |
+| [snakemake-moved-folder-splits-hard-links](snakemake-moved-folder-splits-hard-links.md) | A Snakemake rule's `mv` of a folder splits its hard links |
+| [snakemake-other-link-shows-old-size](snakemake-other-link-shows-old-size.md) | In a Snakemake rule, a file's other hard link shows its old size and mode |
 | [snakemake-refuses-sound-rules-on-hard-links](snakemake-refuses-sound-rules-on-hard-links.md) | Snakemake refused sound rules on hard links |
-| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links (open) |
+| [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links |
 | [snakemake-renamed-copy-writes-into-the-backup](snakemake-renamed-copy-writes-into-the-backup.md) | A Snakemake rule's renamed copy overwrote a hard-linked backup |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
-| [snakemake-rule-sees-one-link](snakemake-rule-sees-one-link.md) | In a Snakemake rule, every file seems to have one link (open) |
-| [snakemake-touch-undoes-a-chmod-by-another-link](snakemake-touch-undoes-a-chmod-by-another-link.md) | A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link (open) |
-| [snakemake-undone-write-gives-old-bytes-by-another-link](snakemake-undone-write-gives-old-bytes-by-another-link.md) | A Snakemake rule that writes a file and puts it back reads old bytes by another link (open) |
-| [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost (open) |
+| [snakemake-rule-sees-one-link](snakemake-rule-sees-one-link.md) | In a Snakemake rule, every file seems to have one link |
+| [snakemake-touch-undoes-a-chmod-by-another-link](snakemake-touch-undoes-a-chmod-by-another-link.md) | A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link |
+| [snakemake-undone-write-gives-old-bytes-by-another-link](snakemake-undone-write-gives-old-bytes-by-another-link.md) | A Snakemake rule that writes a file and puts it back reads old bytes by another link |
+| [snakemake-write-by-a-removed-link-is-lost](snakemake-write-by-a-removed-link-is-lost.md) | A Snakemake rule's write by a hard link that it then removes is lost |
 | [snapshot-forgets-ninth-way-to-file](snapshot-forgets-ninth-way-to-file.md) | A snapshot refused a file to some of those who had lost it with one tree |
 | [snapshot-in-run-lacks-saved-data](snapshot-in-run-lacks-saved-data.md) | A snapshot made inside a transaction lacked what had been saved |
 | [snapshot-refuses-file-that-lost-a-link](snapshot-refuses-file-that-lost-a-link.md) | A snapshot refused colleagues a file that had lost a second link |

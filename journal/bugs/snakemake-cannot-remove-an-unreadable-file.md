@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried. The snapshot could tell the version by the folder, as `ls --json` does.
 
-**Test.** `test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read`, which is expected to fail.
+**Test.** `test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read`.
 
 **Found by.** A comparison of the manual with that of 0.4.0.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_removed`. `test_so_is_a_copy_of_anothers_folder` is expected to fail, and so is `test_a_rule_that_links_or_else_copies_anothers_file_may_change_the_result`.
 
 **Found by.** An independent test of that fix.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

@@ -8,6 +8,8 @@
 
 **Failing such a job** refused sound rules too. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
 
-**Test.** `test_a_moved_folder_keeps_its_hard_links`, which is expected to fail.
+**Test.** `test_a_moved_folder_keeps_its_hard_links`.
 
 **Found by.** An independent test of the clients.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

@@ -6,6 +6,8 @@
 
 **Fix.** None. Failing on every lookup of another name refused a plain append, since Snakemake looks up the names in its working folder itself. Left to try: with no caching of such files' attributes, the worker would see a `stat` that comes after the copy-up.
 
-**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, which is expected to fail.
+**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`.
 
 **Found by.** Reading, and an independent test for the stored mode.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

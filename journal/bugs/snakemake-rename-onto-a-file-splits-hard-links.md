@@ -13,3 +13,5 @@
 **Test.** `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, whose case `mv b a` is expected to fail.
 
 **Found by.** An independent test of the clients.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

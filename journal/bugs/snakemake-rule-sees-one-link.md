@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried. [The executor's design](../snakemake.md) has a way to true counts.
 
-**Test.** `test_a_rule_sees_how_many_links_a_file_has`, which is expected to fail.
+**Test.** `test_a_rule_sees_how_many_links_a_file_has`.
 
 **Found by.** A comparison of the manual with that of 0.4.0.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

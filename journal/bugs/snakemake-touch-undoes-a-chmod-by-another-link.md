@@ -6,6 +6,8 @@
 
 **Fix.** None. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
 
-**Test.** `test_the_last_chmod_counts_by_whichever_hard_link_it_is_made`, which is expected to fail.
+**Test.** `test_the_last_chmod_counts_by_whichever_hard_link_it_is_made`.
 
 **Found by.** A new test of its family.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

@@ -8,6 +8,8 @@
 
 **Failing such a job** refused sound rules too. See [the rule that was tried and undone](../snakemake.md#hard-links), and what is left to try.
 
-**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`, which is expected to fail.
+**Test.** A case of `test_a_files_other_hard_link_has_what_it_would_on_a_disk`.
 
 **Found by.** An independent test of the clients.
+
+**Ended in 0.8.0.** Rules run on [a mount of their transaction](../snakemake.md#a-mount-in-place-of-the-overlay), and the overlay is gone.

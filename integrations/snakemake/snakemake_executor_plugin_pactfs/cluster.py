@@ -45,10 +45,10 @@ class Cluster:
         program = shutil.which("pactfs")
         if not program:
             raise WorkflowError("The program `pactfs` is not on PATH.")
-        self.command = [program, "--json", "--timeout", PATIENCE, *(["--cluster", client_file] if client_file else [])]
+        self.command = [program, "--timeout", PATIENCE, *(["--cluster", client_file] if client_file else [])]
 
     def start(self, *arguments: str, **options: Any) -> "subprocess.Popen[str]":
-        return subprocess.Popen([*self.command, *arguments], stdin=subprocess.DEVNULL, text=True, **options)
+        return subprocess.Popen([*self.command, "--json", *arguments], stdin=subprocess.DEVNULL, text=True, **options)
 
     def ask(self, *arguments: str) -> Any:
         process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
@@ -73,9 +73,15 @@ class Cluster:
         """It is no error if there is no such job, or it has ended."""
         self.start("job", "cancel", name, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).wait()
 
-    def last_stderr(self, name: str) -> str:
+    def last_attempt(self, name: str) -> Any:
+        """Nothing, if it has none or the cluster cannot say."""
         try:
             attempts = self.ask("job", "logs", name)
         except WorkflowError:
-            return ""
-        return str(attempts[-1]["stderr"]) if attempts else ""
+            return None
+        return attempts[-1] if attempts else None
+
+    def kept_files(self, name: str, attempt: int, glob: str) -> bytes:
+        """The attempt's kept files that match, end to end. It is empty if there are none."""
+        logs = ["job", "logs", name, "--task", "0", "--attempt", str(attempt), "--file", glob]
+        return subprocess.run([*self.command, *logs], stdin=subprocess.DEVNULL, capture_output=True).stdout

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import fcntl
+import io
 import json
 import os
 import secrets
@@ -10,6 +10,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import tarfile
 import tempfile
 import uuid
 from collections.abc import AsyncIterator
@@ -27,7 +28,7 @@ from snakemake_interface_executor_plugins.jobs import JobExecutorInterface as Jo
 from snakemake_interface_executor_plugins.settings import ExecutorSettingsBase, SharedFSUsage
 
 from .cluster import Cluster, Mount
-from .task import RUN_AGAIN
+from .task import ARCHIVE
 
 HERE = Path(__file__).parent
 # Added to a rule's memory, which is for its command: a task also holds Snakemake and task.py.
@@ -51,7 +52,6 @@ class Executor(RemoteExecutor):
     def __post_init__(self) -> None:
         self.cluster = Cluster(self.executor_settings.cluster)
         self.mount = Mount.holding(Path.cwd())
-        self.bookkeeping = Path(self.workflow.persistence.path).absolute()
         self.folder = Path.cwd() / ".snakemake" / "pactfs"
         self.folder.mkdir(parents=True, exist_ok=True)
         self.waiters: dict[str, subprocess.Popen[str]] = {}
@@ -59,8 +59,17 @@ class Executor(RemoteExecutor):
         self.left_behind = self.find_jobs_left_behind()
         self.umask = os.umask(0o022)
         os.umask(self.umask)
-        # That cache is in the submitter's home, which workers need not have.
-        self.workflow.storage_settings.shared_fs_usage -= {SharedFSUsage.SOURCE_CACHE}
+        self.keep_records_here()
+
+    def keep_records_here(self) -> None:
+        """A job's Snakemake gets records of its own, since it would otherwise rewrite the marks that we keep of that job."""
+        workflow, persistence = self.workflow, self.workflow.persistence
+        # The cache of sources is in the submitter's home, which workers need not have.
+        workflow.storage_settings.shared_fs_usage -= {SharedFSUsage.PERSISTENCE, SharedFSUsage.SOURCE_CACHE}
+        # These lie among the records by default, and are still shared.
+        workflow.deployment_settings.conda_prefix = Path(persistence.conda_env_path)
+        workflow.deployment_settings.apptainer_prefix = Path(persistence.container_img_path)
+        workflow.execution_settings.shadow_prefix = Path(persistence.shadow_path).parent
 
     def find_jobs_left_behind(self) -> dict[str, set[str]]:
         """The jobs that earlier runs of Snakemake did not see to their end, by each of their outputs."""
@@ -131,8 +140,6 @@ class Executor(RemoteExecutor):
             "command": self.format_job_exec(job),
             "environment": {name: os.environ[name] for name in INHERITED if name in os.environ},
             "umask": self.umask,
-            "mount": str(self.mount.point),
-            "bookkeeping": str(self.bookkeeping),
             "logs": [os.path.abspath(log) for log in job.log],
         }
         # The command holds the values of --envvars, which may be secret.
@@ -157,10 +164,11 @@ class Executor(RemoteExecutor):
             raise WorkflowError(f"{file} is not below {self.mount.point}, so it would not appear atomically.")
 
     def spec(self, job: Job, name: str) -> dict[str, Any]:
-        task = [str(self.mount.point), sys.executable, "-I", str(HERE / "task.py")]
         stage = {
-            "command": f"set -- {shlex.join(task)}\n{(HERE / 'overlay.sh').read_text()}",
-            "own_data": True,
+            "command": shlex.join(["exec", sys.executable, "-I", "-B", str(HERE / "task.py")]),
+            "mount_at": str(self.mount.point),
+            "snapshot_isolation": True,
+            "logs": [f"{ARCHIVE}*"],
             "cores": max(job.threads, 1),
         }
         spec = {
@@ -189,55 +197,41 @@ class Executor(RemoteExecutor):
             match self.waiters[info.external_jobid].poll():
                 case None:
                     yield info
-                case 0:
-                    self.conclude_published(info)
-                case _ if self.start_again_if_asked(info.external_jobid):
-                    yield info
-                case _:
-                    self.conclude_unpublished(info)
+                case code:
+                    if not self.conclude(info, is_published=code == 0):
+                        yield info
 
-    def start_again_if_asked(self, name: str) -> bool:
-        last_words = self.cluster.last_stderr(name).rstrip().rpartition("\n")[2]
-        if not last_words.endswith(RUN_AGAIN):
-            return False
-        self.logger.info(last_words)
-        try:
-            self.start(name)
-        except (WorkflowError, OSError) as error:
-            self.logger.error(str(error))
-            return False
+    def conclude(self, info: SubmittedJobInfo, is_published: bool) -> bool:
+        """Reports the job's end to Snakemake, unless it has been started again."""
+        name = info.external_jobid
+        status = {"state": "published"} if is_published else self.stop(name)
+        if status["state"] == "published":
+            self.forget(name)
+            self.report_job_success(info)
+            return True
+        reason = (status["error"] or f"It was {status['state']}.").splitlines()[0].replace("this task", "this rule")
+        # Snakemake removes a rule's logs before it runs, so on a disk too the last job to write one wins.
+        if any(f"somebody else changed {self.mount.path_of(log)} while this rule ran" in reason for log in info.job.log):
+            with contextlib.suppress(WorkflowError, OSError):
+                self.start(name)
+                return False
+        self.forget(name)
+        attempt, logs = self.cluster.last_attempt(name), list(map(Path, info.job.log))
+        epitaph = f"Job {name} did not finish: {reason}\nIts last output:\n{attempt['stderr'] if attempt else ''}"
+        if not (attempt and unpack(self.cluster.kept_files(name, attempt["attempt"], f"{ARCHIVE}*"), logs)):
+            for log in logs:
+                if not log.is_dir():
+                    log.write_text(epitaph)
+        self.fail(info, epitaph)
         return True
 
-    def conclude_published(self, info: SubmittedJobInfo) -> None:
-        """The rule has run to its end, and its changes or else its logs have committed."""
-        name = info.external_jobid
-        # A lock makes a mount of 0.7 with --max-age forget the listings that it made before the commit.
-        with contextlib.suppress(FileNotFoundError), (self.folder / f"{name}.json").open() as description:
-            fcntl.flock(description, fcntl.LOCK_SH)
-        result = json.loads((self.folder / name / "part-00000").read_text())
-        self.forget(name)
-        if result["succeeded"]:
-            self.report_job_success(info)
-        else:
-            self.fail(info, f"The job failed, and only its logs were kept. Its last output:\n{self.cluster.last_stderr(name)}")
-
-    def conclude_unpublished(self, info: SubmittedJobInfo) -> None:
-        """It was killed or cancelled, or we have lost contact. In that case it must not commit later."""
-        name = info.external_jobid
+    def stop(self, name: str) -> Any:
+        """Gives its status. We may only have lost contact, and then the job must not commit later."""
         self.cluster.cancel(name)
         try:
-            status = self.cluster.ask("job", "status", name)
+            return self.cluster.ask("job", "status", name)
         except WorkflowError as error:
-            status = {"state": "unknown", "error": str(error)}
-        if status["state"] == "published":
-            return self.conclude_published(info)
-        self.forget(name)
-        reason = (status["error"] or f"It was {status['state']}.").splitlines()[0]
-        epitaph = f"Job {name} did not finish: {reason}\nIts last output:\n{self.cluster.last_stderr(name)}"
-        for log in info.job.log:
-            if not os.path.isdir(log):
-                Path(log).write_text(epitaph)
-        self.fail(info, epitaph)
+            return {"state": "unknown", "error": str(error)}
 
     def fail(self, info: SubmittedJobInfo, message: str) -> None:
         self.report_job_error(info, msg=message.rstrip() + "\n")
@@ -251,6 +245,22 @@ class Executor(RemoteExecutor):
         # That list leaves out the jobs that are being checked at this moment.
         for name in list(self.waiters):
             self.cluster.cancel(name)
+
+
+def unpack(packed: bytes, logs: list[Path]) -> bool:
+    """Stores the logs that task.py has packed. False if the archive is not whole, as when its job was killed."""
+    try:
+        with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
+            for member in archive.getmembers():
+                number, *below = Path(member.name).parts
+                if (content := archive.extractfile(member)) and ".." not in below:
+                    path = logs[int(number)].joinpath(*below)
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    with path.open("wb") as log:
+                        shutil.copyfileobj(content, log)
+    except (tarfile.TarError, EOFError):
+        return False
+    return True
 
 
 def members_of(job: Job) -> list[Any]:

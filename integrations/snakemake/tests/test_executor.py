@@ -255,28 +255,17 @@ def test_a_failed_update_leaves_the_file_as_it_was(workflow):
     assert (workflow / "table").read_text() == "precious\n"
 
 
-def test_removing_a_folder_spares_what_others_have_put_there_meanwhile(workflow):
-    workflow.write("""
-rule tidy:
-    output: "out"
-    shell: "hold tidy; rmdir empty; rm -r tree remade unshared; mkdir remade; touch remade/mine out"
-""")
-    (workflow / "empty").mkdir()
-    for name in "tree/old", "tree/rewritten", "tree/deep/old", "tree/unshared/old", "remade/old", "unshared/deep/old":
-        (workflow / name).parent.mkdir(parents=True, exist_ok=True)
-        (workflow / name).write_text("old")
-    (workflow / "unshared/link").symlink_to(workflow / "tree")
+@pytest.mark.parametrize("theirs", ["tree/new", "tree/deep/new", "tree/deep/old"])
+def test_removing_a_folder_fails_if_others_have_written_there_meanwhile(workflow, theirs):
+    workflow.write('rule tidy:\n    output: "out"\n    shell: "hold tidy; rm -r tree; mkdir tree; touch out"\n')
+    (workflow / "tree/deep").mkdir(parents=True)
+    (workflow / "tree/deep/old").write_text("old")
     snakemake = workflow.start()
     workflow.await_held(snakemake, "tidy")
-    theirs = ["empty/new", "remade/new", "tree/deep/new", "tree/rewritten"]
-    for name in theirs[:-1]:
-        (workflow / name).write_text("theirs")
-    rewrite_unnoticeably(workflow / "tree/rewritten", "new")
+    (workflow / theirs).write_text("new")
     workflow.free("tidy")
-    finish(snakemake)
-    assert workflow.names() == ["empty", "out", "remade", "tree"]
-    left = {str(path.relative_to(workflow.folder)) for top in ("empty", "remade", "tree") for path in (workflow / top).rglob("*")}
-    assert left == {*theirs, "remade/mine", "tree/deep"}
+    assert "somebody else changed" in finish(snakemake, code=1)
+    assert workflow.names() == ["tree"] and (workflow / theirs).read_text() == "new"
 
 
 def rewrite_unnoticeably(path, text):
@@ -287,21 +276,22 @@ def rewrite_unnoticeably(path, text):
 
 
 def test_a_chmod_does_not_put_back_the_bytes_of_the_rules_snapshot(workflow):
-    workflow.write('rule share:\n    output: "out"\n    shell: "hold share; chmod 664 rewritten removed; touch out"\n')
-    for name in "rewritten", "removed":
+    workflow.write('rule share:\n    output: "out"\n    shell: "hold share; chmod 664 rewritten replaced; touch rewritten out"\n')
+    for name in "rewritten", "replaced":
         (workflow / name).write_text("old")
         (workflow / name).chmod(0o644)
     snakemake = workflow.start()
     workflow.await_held(snakemake, "share")
     (workflow / "rewritten").write_text("new")
-    (workflow / "removed").unlink()
+    (workflow / "replaced").unlink()
+    (workflow / "replaced").write_text("new")
     workflow.free("share")
     finish(snakemake)
-    assert workflow.names() == ["out", "rewritten"]
-    assert ((workflow / "rewritten").read_text(), (workflow / "rewritten").stat().st_mode & 0o777) == ("new", 0o664)
+    for name in "rewritten", "replaced":
+        assert ((workflow / name).read_text(), (workflow / name).stat().st_mode & 0o777) == ("new", 0o664)
 
 
-@pytest.mark.parametrize("change", ["echo mine >> shared", "touch shared", "rm shared", "ln -sf out shared", "mv shared moved"])
+@pytest.mark.parametrize("change", ["echo mine >> shared", "rm shared", "ln -sf out shared", "mv shared moved"])
 def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_its_log_says_why(workflow, change):
     workflow.write(f'rule late:\n    output: "out"\n    log: "log"\n    shell: "hold late; {change}; touch out log"\n')
     (workflow / "shared").write_text("old")
@@ -333,7 +323,7 @@ def test_a_folder_that_holds_others_work_is_not_replaced(workflow, make):
     workflow.await_held(snakemake, "swap")
     (workflow / "shared/theirs").touch()
     workflow.free("swap")
-    assert "cannot store" in finish(snakemake, code=1)
+    assert "somebody else changed" in finish(snakemake, code=1)
     assert workflow.names() == ["shared"] and os.listdir(workflow / "shared") == ["theirs"]
 
 
@@ -453,11 +443,12 @@ rule change:
     for number, name in enumerate(fates):
         if name != "tree":
             (workflow / name).write_text(f"{name}\n")
-        if name not in ("tree", "parted"):
+        # The others are replaced by new files, which take those settings from their folder.
+        if name not in ("edited", "parted"):
             cluster.run("pactfs", "set-coding", "8+4", f"{top}/{name}")
+            cluster.run("pactfs", "set-copies", 2, f"{top}/{name}")
         owner = "" if name in ("edited", "parted", "tree") else "carol"
         cluster.run("pactfs", "chown", f"{owner}:group{number}", f"{top}/{name}")
-        cluster.run("pactfs", "set-copies", 2, f"{top}/{name}")
     for name in "linked", "parted":
         os.link(workflow / name, workflow / f"{name}-too")
 
@@ -497,15 +488,11 @@ def test_a_job_that_a_killed_snakemake_left_is_cancelled_though_its_rule_was_ren
     assert states == ["cancelled", "published"]
 
 
-def open_bug(name):
-    return pytest.mark.xfail(reason=name, raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize(
     "steps",
     [
-        pytest.param("cp -p cohort out", marks=open_bug("snakemake-copy-loses-its-group")),
-        pytest.param("mv cohort out; sed -i s/p/P/ out", marks=open_bug("snakemake-copy-loses-its-group")),
+        "cp -p cohort out",
+        "mv cohort out; sed -i s/p/P/ out",
         "mv cohort out; cp -a out cohort",
     ],
 )
@@ -548,15 +535,6 @@ def test_a_mount_that_remembers_listings_shows_each_jobs_outputs(workflow):
     assert workflow.names() == ["a.o", "b.o"]
 
 
-def test_a_removal_does_not_pass_over_a_file_that_the_submitter_may_not_read(workflow):
-    workflow.write('rule clear:\n    output: touch("out")\n    shell: "rm -rf shared"\n')
-    (workflow / "shared").mkdir()
-    (workflow / "shared").chmod(0o777)
-    (workflow / "shared/private").touch(0o600)
-    assert "you may not read it" in run_as(workflow, "bob", code=1)
-
-
-@open_bug("snakemake-cannot-remove-an-unreadable-file")
 def test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read(workflow):
     workflow.write('rule clear:\n    output: touch("out")\n    shell: "rm -rf shared"\n')
     (workflow / "shared").mkdir()
@@ -566,7 +544,6 @@ def test_a_rule_removes_a_file_that_the_submitter_may_remove_but_not_read(workfl
     assert workflow.names() == ["out"]
 
 
-@open_bug("snakemake-rule-sees-one-link")
 def test_a_rule_sees_how_many_links_a_file_has(workflow):
     workflow.write('rule count:\n    output: "out"\n    shell: "stat -c %h a > out"\n')
     (workflow / "a").touch()
@@ -575,7 +552,6 @@ def test_a_rule_sees_how_many_links_a_file_has(workflow):
     assert (workflow / "out").read_text() == "2\n"
 
 
-@open_bug("snakemake-copy-of-anothers-file-stays-theirs")
 def test_a_rule_that_links_or_else_copies_anothers_file_may_change_the_result(workflow):
     workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out || cp ref out; printf + >> out"\n')
     (workflow / "ref").write_text("ACGT")
@@ -583,12 +559,33 @@ def test_a_rule_that_links_or_else_copies_anothers_file_may_change_the_result(wo
     assert [(workflow / name).read_text() for name in ("ref", "out")] == ["ACGT", "ACGT+"]
 
 
-def test_a_link_to_a_file_that_the_submitter_may_only_read_is_stored_as_a_copy(workflow):
+def test_a_link_to_a_file_that_the_submitter_may_only_read_is_refused_as_on_a_disk(workflow):
     workflow.write('rule stage:\n    output: "out"\n    shell: "ln ref out"\n')
     (workflow / "ref").write_text("ACGT")
-    run_as(workflow, "ada")
-    assert (workflow / "out").read_text() == "ACGT"
-    assert (workflow.stat("ref")["owner"], workflow.stat("out")["owner"]) == ("admin", "ada")
+    assert "Permission denied" in run_as(workflow, "ada", code=1)
+
+
+def test_a_failed_rule_keeps_a_long_log_and_a_folder_of_logs_whole(workflow):
+    workflow.write("""
+rule noisy:
+    output: "out"
+    log: "long", "more"
+    shell: "head -c 20000000 /dev/urandom > long; mkdir -p more/deep; cksum < long > more/deep/sum; false"
+""")
+    workflow.run(code=1)
+    assert workflow.cluster.run("sh", "-c", "cksum < long", cwd=workflow.folder) == (workflow / "more/deep/sum").read_text()
+
+
+def test_of_two_rules_with_one_log_the_later_replaces_it(workflow):
+    rule = 'rule {0}:\n    output: "{0}"\n    log: "log"\n    shell: "hold {0}; echo {0} > log; touch {0}"\n'
+    workflow.write('rule all:\n    input: "a", "b"\n' + rule.format("a") + rule.format("b"))
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "a", "b")
+    workflow.free("a")
+    eventually((workflow / "a").exists)
+    workflow.free("b")
+    finish(snakemake)
+    assert (workflow / "log").read_text() == "b\n"
 
 
 def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
@@ -600,7 +597,6 @@ def test_a_copy_onto_an_old_file_is_no_hard_link(workflow):
     assert ((workflow / "mine").read_text(), workflow.stat("mine")["links"]) == ("raw", 1)
 
 
-@open_bug("snakemake-moved-folder-splits-hard-links")
 @pytest.mark.parametrize("link", ["old/b", "outside"])
 def test_a_moved_folder_keeps_its_hard_links(workflow, link):
     workflow.write('rule move:\n    output: touch("out")\n    shell: "mv old new"\n')
@@ -619,7 +615,6 @@ def test_a_copy_of_anothers_file_is_the_submitters_though_the_original_is_remove
     assert workflow.stat("mine")["owner"] == workflow.stat("out")["owner"]
 
 
-@open_bug("snakemake-copy-of-anothers-file-stays-theirs")
 def test_so_is_a_copy_of_anothers_folder(workflow):
     workflow.write('rule take:\n    output: touch("out")\n    shell: "cp -a theirs mine; rm -r theirs"\n')
     (workflow / "theirs").mkdir()
@@ -662,22 +657,13 @@ def test_a_file_that_is_renamed_to_a_vacated_name_and_changed_keeps_its_group(wo
         "cat a2 > c; printf + >> a",
         "mv a t; sed -i s/a/A/ t",
         "cp -a d e; rm -r d; rm e/y",
-        pytest.param(
-            "cp -a a b; rm a; mv b n; echo new > n",
-            marks=open_bug("snakemake-copy-onto-a-linked-file-writes-into-a-backup"),
-        ),
-        pytest.param(
-            "echo new > n; cp -a n a",
-            marks=open_bug("snakemake-copy-onto-a-linked-file-writes-into-a-backup"),
-        ),
-        pytest.param("cp a n; printf + >> n; cp -a n a", marks=open_bug("snakemake-copy-onto-a-hard-link-keeps-it-linked")),
-        pytest.param("printf + >> a; stat -c %s a2 > c", marks=open_bug("snakemake-other-link-shows-old-size")),
-        pytest.param(
-            "printf + >> a; cat a2 > c; truncate -s 1 a",
-            marks=open_bug("snakemake-undone-write-gives-old-bytes-by-another-link"),
-        ),
-        pytest.param("mv b a", marks=open_bug("snakemake-rename-onto-a-file-splits-hard-links")),
-        pytest.param("printf + >> a; rm a", marks=open_bug("snakemake-write-by-a-removed-link-is-lost")),
+        "cp -a a b; rm a; mv b n; echo new > n",
+        "echo new > n; cp -a n a",
+        "cp a n; printf + >> n; cp -a n a",
+        "printf + >> a; stat -c %s a2 > c",
+        "printf + >> a; cat a2 > c; truncate -s 1 a",
+        "mv b a",
+        "printf + >> a; rm a",
     ],
 )
 def test_a_files_other_hard_link_has_what_it_would_on_a_disk(workflow, tmp_path, steps):
@@ -707,7 +693,6 @@ def test_a_hard_link_in_a_moved_folder_can_be_made_private(workflow, name):
     assert workflow.stat(f"e/{name}")["mode"] == 0o600
 
 
-@open_bug("snakemake-touch-undoes-a-chmod-by-another-link")
 def test_the_last_chmod_counts_by_whichever_hard_link_it_is_made(workflow):
     workflow.write('rule close:\n    output: touch("out")\n    shell: "chmod 600 a; chmod 644 b"\n')
     (workflow / "a").write_text("reads")

@@ -42,6 +42,8 @@ pub enum Answer {
     Schedules(Schedules),
     /// Since format 4.
     Changed(ChangedInodes),
+    /// In order, and each once.
+    Paths(Vec<FsPath>),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at

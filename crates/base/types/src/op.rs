@@ -363,6 +363,12 @@ pub enum Op {
         path: FsPath,
         writes: Vec<(u64, Piece)>,
     },
+    /// From here on, what operations only read is not validated, and a change to a file expects the version that the
+    /// snapshot has. This weakens no other transaction's promises.
+    UseSnapshotIsolation,
+    /// Lists the paths at which committing would undo what others have committed since the snapshot. The answer is of the
+    /// newest rows, so it is advice: only the commit decides.
+    ListClashes,
 }
 
 /// Nothing is stored below this.
@@ -450,6 +456,8 @@ impl Op {
         let adds_nothing = matches!(
             self,
             Label(_)
+                | Self::UseSnapshotIsolation
+                | Self::ListClashes
                 | Self::SetSchedule { .. }
                 | Self::Guard { .. }
                 | Self::ExpectLasting { .. }

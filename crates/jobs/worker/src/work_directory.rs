@@ -197,6 +197,7 @@ impl WorkDirectory {
             environment: Vec::new(),
             folder: folder.folder.path.clone().into(),
             shown_at_site: None,
+            served: None,
             batch: None,
             outputs: Vec::new(),
             account: folder.account.map(|id| TaskAccount { id, name: folder.user.to_string(), processes_max }),

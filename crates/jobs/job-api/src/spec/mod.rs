@@ -108,6 +108,11 @@ pub struct StageProgram {
     /// As `outputs`, but kept with the attempt's stderr, whether it fails or not.
     #[serde(with = "Since::<4>")]
     pub logs: Vec<String>,
+    /// A local folder at which the worker shows the mount, besides the site path. It implies `mount`.
+    #[serde(with = "Since::<8>")]
+    pub mount_at: Option<String>,
+    #[serde(with = "Since::<8>")]
+    pub snapshot_isolation: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,7 +193,7 @@ impl Spec {
 
     /// The oldest format that can store it.
     pub fn oldest_format(&self) -> Format {
-        if self.group_files {
+        if self.group_files || self.programs().any(|it| it.mount_at.is_some() || it.snapshot_isolation) {
             Format(8)
         } else if self.queue.is_some() || self.programs().any(|it| !it.counted.is_empty() || !it.logs.is_empty()) {
             Format(4)

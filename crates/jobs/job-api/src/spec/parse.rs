@@ -85,6 +85,11 @@ struct WrittenStage {
     data: bool,
     #[serde(default)]
     own_data: bool,
+    mount_at: Option<Spanned<String>>,
+    // Lets tasks list the folders that their siblings write in: 12 such Snakemake jobs needed 12 attempts, not 51. Off,
+    // since it allows write skew. Turn it on for programs that read more than they depend on. See journal/snakemake.md.
+    #[serde(default)]
+    snapshot_isolation: bool,
     #[serde(default)]
     outputs: Vec<Spanned<String>>,
     #[serde(default, with = "Since::<4>")]
@@ -272,11 +277,18 @@ impl SpecSource {
         let outputs =
             stage.outputs.iter().map(|it| self.local_path("outputs", "*.bam", it)).collect::<Result<_, _>>()?;
         let logs = stage.logs.iter().map(|it| self.local_path("logs", "*.log", it)).collect::<Result<_, _>>()?;
-        let WrittenStage { mount, data, own_data, .. } = *stage;
+        let mount_at = stage.mount_at.as_ref();
+        if let Some(at) = mount_at.filter(|at| at.get_ref().parse::<FsPath>().ok().is_none_or(|it| it.name().is_none()))
+        {
+            return self.mistake(at, "`mount_at` must be the absolute path of a folder on the workers, other than /");
+        }
+        let WrittenStage { mount, data, own_data, snapshot_isolation, .. } = *stage;
         Ok(StageProgram {
             outputs,
             command: command.clone(),
-            mount,
+            mount: mount || mount_at.is_some(),
+            mount_at: mount_at.map(|at| at.get_ref().clone()),
+            snapshot_isolation,
             data: data || own_data,
             own_data,
             needs,

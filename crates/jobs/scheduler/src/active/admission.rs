@@ -102,7 +102,7 @@ impl Active {
         let has_empty_folders = older_bundle != it.bundle;
         let (bundle, digest) = if is_older { (older_bundle, digests[0]) } else { (it.bundle, digests[1]) };
         let keys = match format {
-            Format(8) => "`group_files`",
+            Format(8) => "`group_files`, `mount_at` or `snapshot_isolation`",
             Format(4) => "`queue`, `resources` or `logs`",
             _ => "`allow_missing_eof`, `own_data` or `keep_replaced`",
         };

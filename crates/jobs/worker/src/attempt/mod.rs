@@ -17,10 +17,12 @@
 //!
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.
 
+mod clashes;
 mod commit;
 mod logs;
 mod processes;
 mod scripted;
+mod served_mount;
 
 use std::path::PathBuf;
 use std::sync::Arc;

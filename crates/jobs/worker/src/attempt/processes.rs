@@ -20,7 +20,7 @@ use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
 use pactfs_shuffle::ReduceInput;
 
-use super::{CommandResults, Printed, RunningAttempt};
+use super::{CommandResults, Printed, RunningAttempt, served_mount};
 use crate::context::Processes;
 use crate::data;
 use crate::devices::HeldDevices;
@@ -31,7 +31,7 @@ use crate::placement::Placement;
 use crate::shell::BASH_FLAGS;
 use crate::streams::grouped::copy_files;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
-use crate::supervisor::launch::{Launch, withhold};
+use crate::supervisor::launch::{Launch, ServedMount, mount_variables, withhold};
 use crate::supervisor::limits::Excess;
 use crate::supervisor::{CommandEnd, CommandSample, Exit};
 use crate::work_directory::AttemptFolder;
@@ -79,6 +79,7 @@ impl RunningAttempt {
         let ((folder, writeback), input) =
             tokio::try_join!(self.prepare_folder(processes), self.prefetch(processes, &txn))?;
         let account = folder.account;
+        self.choose_isolation(&txn).await?;
         let sharing = processes.share(&txn, &folder.socket, account)?;
         let placement = self.job.placement(processes).await?;
 
@@ -141,6 +142,7 @@ impl RunningAttempt {
         }
         self.keep_log(&folder).await;
         let (input_bytes, printed) = ran?;
+        self.refuse_clashes(&txn).await?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
         let (rows, link_targets, commit_adds_rows) =
@@ -309,7 +311,11 @@ impl RunningAttempt {
         let command = async {
             let supervisor = setting.processes.supervisor_with(setting.site_for(program)).await?;
             let supervisor = supervisor.reporting_disks_to(setting.writeback.clone());
-            Ok(setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None).await?)
+            let run = |supervisor| setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None);
+            match program.mount_at {
+                Some(_) => served_mount::run_on(supervisor, setting.folder, setting.placement, run).await,
+                None => Ok(run(supervisor).await?),
+            }
         };
         // A feed that fails looks to the command like the end of its input, so the exit alone proves nothing.
         let (CommandEnd { exit, usage, has_dirtied_pages }, fed, printed, ()) =
@@ -358,13 +364,18 @@ impl RunningAttempt {
             set("HOME", folder.into());
             set("TMPDIR", folder.into());
         }
+        let served_at = program.mount_at.as_ref().zip(setting.site_for(program));
+        for (name, value) in served_at.iter().flat_map(|(at, _)| mount_variables(&setting.folder.socket, at.as_ref())) {
+            set(name, value);
+        }
+        let is_wrapped = program.mount && program.mount_at.is_none();
         for (name, value) in &self.job.job.spec.env {
             let value = if name == "PATH" { work_directory.path_before(value) } else { value.into() };
-            set(&if program.mount { withhold(name) } else { name.clone() }, value);
+            set(&if is_wrapped { withhold(name) } else { name.clone() }, value);
         }
         let outputs = self.job.job.spec.outputs(attempt.task.stage).to_vec();
         let mut words: Vec<OsString> = Vec::new();
-        if let Some(mount) = setting.folder.mount.as_ref().filter(|_| program.mount) {
+        if let Some(mount) = setting.folder.mount.as_ref().filter(|_| is_wrapped) {
             words.extend([work_directory.pactfs.clone().into(), "run".into(), "--mount".into()]);
             words.extend(outputs.iter().map(|output| format!("--task-output={output}").into()));
             words.extend(setting.site_for(program).into_iter().flat_map(|site| ["--task-site".into(), site.into()]));
@@ -379,7 +390,8 @@ impl RunningAttempt {
             program: words.remove(0),
             arguments: words,
             shortcut: shell.and_then(|shell| shell.shortcut(&program.command)),
-            is_wrapped: program.mount,
+            is_wrapped,
+            served: served_at.map(|(at, site)| ServedMount { site: site.into(), also_at: at.into() }),
             environment,
             shown_at_site: setting
                 .site_for(program)

@@ -38,6 +38,7 @@ pub(crate) struct Launch {
     pub folder: OsString,
     /// A folder that it is to find at the site path too.
     pub shown_at_site: Option<OsString>,
+    pub served: Option<ServedMount>,
     pub batch: Option<BatchStart>,
     /// What is kept of that folder.
     pub outputs: Vec<String>,
@@ -53,6 +54,30 @@ pub(crate) struct Shortcut {
     pub words: Vec<String>,
     /// The variables that bash would set, or remove.
     pub changes: Vec<(OsString, Option<OsString>)>,
+}
+
+/// A task's transaction, which its worker serves at the site path.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ServedMount {
+    pub site: OsString,
+    /// The job's `mount_at`.
+    pub also_at: OsString,
+}
+
+impl ServedMount {
+    /// For the command's own process, before it drops its privileges. The job chose the folder, so the mount goes into a
+    /// namespace in which nothing runs with more rights than the job's account has.
+    fn show(&self) -> io::Result<()> {
+        if self.site != self.also_at {
+            // SAFETY: a process that has just been forked has one thread.
+            unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
+            pactfs_mount::bind_mount(self.site.as_ref(), self.also_at.as_ref())?;
+        }
+        if !rustix::process::geteuid().is_root() {
+            show_owner_of_top(&self.site);
+        }
+        Ok(())
+    }
 }
 
 /// Where a batch script starts. Its own process follows these paths, once it has only its account's rights.
@@ -173,6 +198,18 @@ impl Launch {
             if let Some(mut entrance) = cgroup.map(Cgroup::entrance).transpose()? {
                 command.pre_exec(move || entrance.write_all(b"0"));
             }
+            if let Some(served) = self.served.clone() {
+                command.pre_exec(move || {
+                    served.show().inspect_err(|error| {
+                        eprintln!(
+                            "pactfs: cannot mount on {}, which each worker needs: {error}",
+                            served.also_at.display()
+                        );
+                        // A failure to start would be blamed on the worker, and tried on every other.
+                        libc::_exit(1)
+                    })
+                });
+            }
             if let Some(account) = self.account.clone() {
                 command.pre_exec(move || account.assume());
             }
@@ -211,13 +248,22 @@ fn end_with_execve(command: &mut Command, name: &str) -> Option<()> {
     Some(())
 }
 
+/// Until someone asks, the kernel takes a mount's top folder to be root's, and in a user namespace lets nobody change it.
+fn show_owner_of_top(site: &OsStr) {
+    _ = rustix::fs::stat(site);
+}
+
+/// A folder as `/proc` names it, since the way there may have links.
+pub(super) fn mount_point(folder: &Path) -> PathBuf {
+    // Opening it in this way sends the mount no request.
+    let top = rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    let named = top.and_then(|top| std::fs::read_link(format!("/proc/self/fd/{}", top.as_raw_fd())).ok());
+    named.unwrap_or_else(|| folder.into())
+}
+
 impl BatchStart {
-    /// The site path as `/proc` names it, since the way there may have links.
     pub(super) fn mount_point(&self) -> PathBuf {
-        // Opening it in this way sends the mount no request.
-        let top = rustix::fs::open(&self.site, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-        let named = top.and_then(|top| std::fs::read_link(format!("/proc/self/fd/{}", top.as_raw_fd())).ok());
-        named.unwrap_or_else(|| self.site.clone().into())
+        mount_point(self.site.as_ref())
     }
 
     fn spawn(self, mut command: Command) -> io::Result<Pid> {
@@ -248,8 +294,7 @@ impl BatchStart {
     fn enter(&self, is_unprivileged: bool) -> Result<(), String> {
         rustix::process::umask(Mode::from_bits_truncate(self.umask));
         if is_unprivileged {
-            // Until someone asks, the kernel takes the top folder to be root's, and in a user namespace lets nobody change it.
-            _ = rustix::fs::stat(&self.site);
+            show_owner_of_top(self.site.as_ref());
         }
         let entered = rustix::process::chdir(&self.folder);
         entered.map_err(|error| format!("cannot enter {} on its worker: {error}", self.folder))?;

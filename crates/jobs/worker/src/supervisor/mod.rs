@@ -211,8 +211,11 @@ impl Supervision {
         self.furnish(launch).map_err(|error| io::Error::other(format!("cannot prepare its mounts: {error}")))?;
         let cgroup =
             launch.cgroups.as_ref().map(|parent| Cgroup::create(parent.as_ref(), &launch.limits)).transpose()?;
-        let mounts =
+        let mut mounts =
             Vec::from_iter(launch.batch.iter().filter(|batch| batch.is_atomic).map(|batch| batch.mount_point()));
+        mounts.extend(
+            launch.served.iter().flat_map(|it| [&it.site, &it.also_at]).map(|it| launch::mount_point(it.as_ref())),
+        );
         let descendants =
             Descendants::adopt(streams.each_ref(), mounts)?.keeping(launch.folder.as_ref(), &launch.outputs);
         let command = launch.spawn(&streams, cgroup.as_ref())?;

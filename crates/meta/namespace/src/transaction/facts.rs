@@ -17,6 +17,8 @@ use crate::rows::{Inode, InodeActivity};
 pub(super) enum Fact {
     /// What a stat of anything but a folder tells from its activity. Of its links, this says only that it gains no name.
     Stat(InodeId, Fields),
+    /// That a file still exists, with the same version of its bytes.
+    Bytes(InodeId),
     /// How many names a file has in a folder.
     Home { file: InodeId, folder: InodeId },
     /// Which folder holds this one, if any does.
@@ -30,6 +32,7 @@ impl Fact {
     pub fn inode(self) -> InodeId {
         match self {
             Self::Stat(inode, _)
+            | Self::Bytes(inode)
             | Self::Home { file: inode, .. }
             | Self::Parent(inode)
             | Self::TotalsAreSettled(inode) => inode,
@@ -50,6 +53,11 @@ impl Fact {
                     () if fields >= Fields::Posix && old.atime_ns != new.atime_ns => Some(Read::AccessTime),
                     () => None,
                 }
+            }
+            Self::Bytes(file) => {
+                let (old, new) = (then.activity(file), now.activity(file));
+                let is_gone = new.links == 0 || now.row(&Inode::key(file)).is_none();
+                (is_gone || old.version(file) != new.version(file)).then_some(Read::Version)
             }
             Self::Home { file, folder } => {
                 let names = |view: ReadView<'_>| view.get::<u64>(&home_key(file, folder));

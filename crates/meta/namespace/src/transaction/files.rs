@@ -17,7 +17,7 @@ use super::resolve::{READ, WRITE};
 use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
 use crate::rows::view::decode;
-use crate::rows::{Inode, size_key};
+use crate::rows::{DirEntry, Inode, size_key};
 
 /// Looking through the whole invalidation log takes about as long as looking up this many rows.
 const REVALIDATION_ROWS: usize = 64;
@@ -105,6 +105,7 @@ impl Transaction {
 
     pub(super) fn edit(&mut self, file: InodeId, edit: FileEdit, path: &FsPath) -> Result<()> {
         self.check_unguarded(file, edit, path)?;
+        self.expect_snapshots_bytes(DirEntry { inode: file, kind: op::Kind::File });
         let (made, is_mounts) = (self.made(file), self.open_files.own == Some(file));
         let snapshot_size = || if made { 0 } else { self.snapshot.view().size(file) };
         if self.writes.edit(file, edit, snapshot_size).is_ok() {

@@ -82,6 +82,11 @@ impl Transaction {
         let entry = DirEntry { inode: *id, kind: Kind::File };
         self.reads.about(found_at.as_str());
         self.trace.note_detour(path, names_of(detour.as_deref().unwrap_or(found_at.as_str())));
+        if self.is_snapshot_isolated && !self.reads.overflowed() {
+            // The way to it was not recorded when it was held. It may lead elsewhere by now, through our own renames.
+            let found_at = found_at.clone();
+            _ = self.resolve(&found_at, Resolution::ToName);
+        }
         self.nameless(path, entry)
     }
 

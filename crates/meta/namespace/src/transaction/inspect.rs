@@ -180,6 +180,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Schedules(schedules) => schedules.by_name.keys().map(|name| 24 + name.len()).sum(),
         Answer::Totals(_) => 32,
         Answer::Path(path) => path.as_str().len(),
+        Answer::Paths(paths) => paths.iter().map(|path| path.as_str().len()).sum(),
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),
     }
 }

@@ -25,6 +25,10 @@ impl Transaction {
             if self.parents.searched.contains(&ours) && !(self.may(&rival, SEARCH) && rival.bequeaths_as(&own)) {
                 continue;
             }
+            // Under snapshot isolation a plain `mkdir` merges too, and its caller may rely on the mode that it gave.
+            if self.is_snapshot_isolated && (own.mode, &own.owner) != (rival.mode, &rival.owner) {
+                continue;
+            }
             merge.onto.insert(ours, theirs);
             merge.dropped.extend([name.clone(), Inode::key(ours)]);
             merge.read_only.extend((!self.may(&rival, WRITE)).then_some(ours));

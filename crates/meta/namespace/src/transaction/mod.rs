@@ -5,6 +5,8 @@
 //! the transaction at that moment would have given the same answers. Only times of modification are exempt:
 //! they are the snapshot's too, but are not validated. A transaction that is told what cannot be validated can no longer write.
 //!
+//! A transaction may choose [`snapshot_isolation`] instead.
+//!
 //! [`run`] carries out its steps, with the operations in [`names`], [`files`], [`attributes`], [`xattrs`] and
 //! [`inspect`]. [`validate`] checks the read set at commit.
 
@@ -35,6 +37,7 @@ mod revive;
 mod run;
 mod schedules;
 mod site;
+mod snapshot_isolation;
 mod system;
 mod trace;
 mod trail;
@@ -83,6 +86,8 @@ pub struct Transaction {
     now_ns: i64,
     inodes_made: u32,
     only_frees: bool,
+    /// See [`snapshot_isolation`].
+    is_snapshot_isolated: bool,
     pub(crate) is_beyond_limits: bool,
     failed_copy: Option<Box<Error>>,
     /// The file that is as good as open, because the running step has expected or overwritten it.
@@ -132,6 +137,7 @@ impl Transaction {
             now_ns,
             inodes_made: 0,
             only_frees: true,
+            is_snapshot_isolated: false,
             is_beyond_limits: false,
             failed_copy: None,
             expected: None,

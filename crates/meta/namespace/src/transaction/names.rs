@@ -34,6 +34,7 @@ impl Transaction {
         match place.entry {
             Some(DirEntry { kind: Kind::Dir, .. }) if parents => Ok(()),
             _ if parents => self.make_parent(&place, mode).map(drop),
+            _ if self.is_snapshot_isolated => self.make_shareable_folder(place, mode),
             _ => self.make_at(&place, Kind::Dir, mode, None).map(drop),
         }
     }
@@ -158,6 +159,7 @@ impl Transaction {
         let source = self.resolve(from, Resolution::ToName)?;
         let moved = source.found()?;
         let old_name = self.require_rename(&source)?;
+        self.expect_snapshots_bytes(moved);
         let target = self.resolve_target(to)?;
         if !replace {
             target.check_vacant()?;
@@ -462,6 +464,7 @@ impl Transaction {
     /// Gives up one link. Only the commit can tell whether it was the last, unless this transaction made the inode.
     pub(super) fn release(&mut self, entry: DirEntry, place: &Resolved<'_>) -> Result<()> {
         self.check_jobs_can_spare(place, None)?;
+        self.expect_snapshots_bytes(entry);
         self.writes.touch(entry).links -= 1;
         self.writes.shift(entry, place.folder_id(), -1);
         if self.discarded(entry.inode) {

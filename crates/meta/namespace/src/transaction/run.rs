@@ -105,7 +105,7 @@ impl Transaction {
                     | Op::ExpectLastLink { .. }
             );
         self.parents.is_blind = merge::is_blind(op);
-        let answer = self.run_op(op);
+        let answer = if self.is_snapshot_isolated { self.run_isolated(op) } else { self.run_op(op) };
         let effect = match () {
             () if self.inodes_made > inodes_made => OpEffect::MadeInode,
             () if self.writes.step_writes() > writes => OpEffect::Changed,
@@ -115,7 +115,7 @@ impl Transaction {
         answer
     }
 
-    fn run_op(&mut self, op: &Op) -> Result<Answer> {
+    pub(super) fn run_op(&mut self, op: &Op) -> Result<Answer> {
         match op {
             Op::Stat { path, follow } => return self.stat(path, *follow, Fields::All).map(Answer::Stat),
             Op::StatFields { path, follow, fields } => return self.stat(path, *follow, *fields).map(Answer::Stat),
@@ -152,6 +152,7 @@ impl Transaction {
                 self.write_note(path, &note.fill(rows.as_ref()))?;
                 return Ok(Answer::Rows(rows.map(Box::new)));
             }
+            Op::ListClashes => return Ok(Answer::Paths(self.clashes())),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, ranges } => return self.has_read(path, ranges).map(|()| Answer::Done),
@@ -195,6 +196,7 @@ impl Transaction {
             Op::ExpectLasting { unpublished, replaced, transient } => {
                 self.expect_lasting(unpublished, replaced.as_ref(), transient)?
             }
+            Op::UseSnapshotIsolation => self.is_snapshot_isolated = true,
             Op::Label(label) => self.set_label(label)?,
         }
         self.check_size().map(|()| Answer::Done)

@@ -209,6 +209,7 @@ impl Trace {
             Op::ListFolderQuotas | Op::ListSchedules | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => {
                 Access::new(Action::Inspect)
             }
+            Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. }

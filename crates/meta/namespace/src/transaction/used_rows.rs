@@ -43,7 +43,9 @@ impl JobFolders {
 
 impl Transaction {
     pub(super) fn used_rows(&mut self) -> Result<Option<UsedRows>> {
-        if self.reads.overflowed() {
+        if self.is_snapshot_isolated {
+            return Ok(None);
+        } else if self.reads.overflowed() {
             return Err(Error::invalid("only a transaction that can commit keeps a record of what it reads"));
         }
         self.spend(2 * (self.reads.keys().count() + self.writes.rows.rows.len() + self.writes.touches.len()))?;

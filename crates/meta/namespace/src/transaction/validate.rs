@@ -66,6 +66,10 @@ impl Transaction {
     /// Whether [`Self::conflict`] is worth asking. A row that held at one call is looked up again only if it may have
     /// changed since, so a transaction that is open for hours can be asked every second.
     pub fn looks_stale(&mut self, decided_rows: &DecidedRows) -> bool {
+        // Its owner lists its clashes when it has done its work, and so must not be stopped before then.
+        if self.is_snapshot_isolated {
+            return false;
+        }
         let (decided, merge) = (decided_rows.store.applied(), self.plan_merge(decided_rows));
         let is_stale = self.reads.stale(decided_rows, &self.snapshot, &merge, self.checked).next().is_some();
         // A name that merges has changed, and a later step may rule the merge out.

@@ -169,6 +169,9 @@ impl Filesystem {
                 let told = reports.iter().map(|it| format!("{}:{}:{}", it.path, it.usage.bytes, it.usage.files));
                 Seen::Note(Vec::from_iter(told).join(" ").into())
             }
+            (Answer::Paths(paths), _) => {
+                Seen::Note(Vec::from_iter(paths.iter().map(|it| it.as_str())).join(" ").into())
+            }
             (Answer::Note(note), _) => Seen::Note(note.to_vec()),
             (Answer::Xattrs(xattrs), _) => Seen::Xattrs(xattrs),
             (Answer::Snapshots(pins), _) => Seen::Snapshots(pins.into_iter().map(|pin| pin.name).collect()),

@@ -29,6 +29,7 @@ mod removal;
 mod reviving;
 mod scattered;
 mod script;
+mod snapshot_isolation;
 mod snapshots;
 mod stalls;
 mod tracing;

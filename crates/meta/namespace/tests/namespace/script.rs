@@ -193,6 +193,8 @@ pub fn parse(text: &str) -> Vec<Action> {
             Op::SetFolderQuota { path: path(1), bytes, files }
         }
         "folder-quotas" => Op::ListFolderQuotas,
+        "isolate" => Op::UseSnapshotIsolation,
+        "clashes" => Op::ListClashes,
         "du" => Op::Totals { path: path(1) },
         other => panic!("no operation is called {other}"),
     };
