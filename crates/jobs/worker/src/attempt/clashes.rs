@@ -57,6 +57,8 @@ async fn is_same(ours: &Files, theirs: &Files, path: &FsPath) -> Result<bool> {
     let size = match our_shape {
         _ if our_shape != their_shape => return Ok(false),
         Some((Kind::File, size, _)) => size,
+        // We have removed it and made another, and they have added to it.
+        Some((Kind::Dir, ..)) => return Ok(false),
         _ => return Ok(true),
     };
     for offset in (0..size).step_by(COMPARED_BYTES as usize) {

@@ -60,8 +60,15 @@ impl Transaction {
     pub(super) fn clashes(&self) -> Vec<FsPath> {
         let newest = Newest(self.snapshot.newest());
         let merge = self.plan_merge(&newest);
-        let names = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Entry));
-        let names = BTreeSet::from_iter(names.map(|key| merge.moved(key).unwrap_or_else(|| key.clone())));
+        let is_folder = |view: ReadView<'_>, name: &Key| view.get::<DirEntry>(name).is_some_and(|it| it.kind == Kind::Dir);
+        let names = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Entry)).filter_map(|ours| {
+            let name = merge.moved(ours).unwrap_or_else(|| ours.clone());
+            // Two new folders that are too unlike to merge. A second try would use the rival's.
+            let are_new_folders =
+                is_folder(self.view(), ours) && is_folder(newest.0, &name) && self.snapshot.view().row(&name).is_none();
+            (!are_new_folders).then_some(name)
+        });
+        let names = BTreeSet::from_iter(names);
         let stale = self.reads.stale(&newest, &self.snapshot, &merge, CheckedPrefix::default());
         let clashes = stale.filter(|stale| match &stale.what {
             Contested::Row(key) => names.contains(key),

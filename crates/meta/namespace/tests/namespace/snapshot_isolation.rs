@@ -79,6 +79,7 @@ fn new_folders_merge_unless_their_modes_differ() {
         now ls /x => a b
         same clashes => /x/a
         same commit => conflict
+        private clashes =>
         private commit => conflict
     ",
     );
