@@ -21,3 +21,9 @@ A later run compares the bytes of what it finds there, and sends only the rest.
 
 Each folder that changes takes about eight more requests, to make its draft and to remove it. Memory grows with the names that change in existing folders. Old and new files need room at the same time.
 Beyond 50,000 names the renames take several transactions. New folders go first and the rest by time, so that a marker still comes last unless its time is wrong.
+
+## Moving the drafts out of the tree
+
+A private draft in each folder failed other users' `find` and `ls -R`. We had rejected a shadow tree because its files would not inherit from their own folders. But a folder passes on
+only what it has itself. So each stand-in is made inside its real folder, and moved in the same step to one draft beside the destination. That also takes two requests for a folder, and not eight.
+A quota on the destination itself is now met at the final renames, as in a first import.

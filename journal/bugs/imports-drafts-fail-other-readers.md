@@ -6,9 +6,11 @@
 
 **Fix.** In part. `get -r`, `export`, `cp --at -r` and `du` pass over drafts by one rule, `is_draft_folder`: a folder of mode 700 with a draft's exact form of name. They name each on stderr, since a user could have made one by hand. `import` and backups leave nothing out.
 
+An update now keeps one draft, beside its destination where it may write there, as a first import always has. So walks of the destination itself no longer meet it.
+
 **Left.** `ls -R`, `cp -r`, `chmod -R`, `chown -R` and tools on a mount, such as `find`, `du` and `rsync`, treat a draft as any private folder. They are refused there for other users, and include it for its owner and for administrators. A `du` that answers from a folder quota's totals counts drafts. A draft whose mode has been changed is an ordinary folder, and is copied.
 
-**Rejected.** Drafts that others may read would be copied as if they were part of the tree. Drafts outside the tree would not inherit each folder's group, copies and quota.
+**Rejected.** Drafts that others may read would be copied as if they were part of the tree. Hiding drafts from listings would leave folders that look empty and cannot be removed.
 
 **Test.** `copies_of_a_tree_leave_out_an_imports_drafts_and_say_so`. For what is left, [a script](../../bugs/open/imports-drafts-fail-other-readers) tries `ls -R`, and is expected to fail.
 

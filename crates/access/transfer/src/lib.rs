@@ -103,7 +103,7 @@ pub async fn import(
         };
         return staging.finish(rest).await;
     }
-    let update = Update::new(&inbound, format!("/update{}", local.canonicalize()?.display()));
+    let update = Update::new(&inbound, &local.canonicalize()?.to_string_lossy()).await?;
     match mirror(&source, &update, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
             // A refusal speaks of its own batch alone.
@@ -113,10 +113,12 @@ pub async fn import(
             ))
             .into())
         }
-        Err(error) if update.has_drafts() => Err(error.context(format!(
-            "the import stopped, and what it has sent stays in .pactfs-draft- folders in {path} for the next run"
-        ))),
-        outcome => outcome,
+        outcome => match update.draft_folder() {
+            Some(draft) => {
+                outcome.with_context(|| format!("the import stopped, and its draft stays in {draft} for the next run"))
+            }
+            None => outcome,
+        },
     }
 }
 

@@ -12,7 +12,7 @@ use pactfs_types::{Error, FsPath, User};
 
 use crate::drafts::is_draft_name;
 
-const PRIVATE: u16 = 0o700;
+pub const PRIVATE: u16 = 0o700;
 const DISCARD_BATCH_OPS_MAX: usize = 256;
 
 /// A draft's name tells its kind. All such names are equally long, so a renamed draft's paths stay within the limit.
@@ -57,14 +57,14 @@ impl StagedTree {
         let by_path = folder_for(destination.as_str())?;
         let folder = if files.exists(&by_path).await? { by_path } else { folder_for(name)? };
         let has_made_parent = !files.exists(&parent).await?;
-        let draft = Self::claim_draft(files, &folder, kind, (parents, None), user).await?;
+        let draft = Self::claim_draft(files, &folder, kind, parents, user).await?;
         Ok(Self { files: files.clone(), parent, folder, draft, has_made_parent })
     }
 
-    /// A draft for new names in `parent`, which is made only if `guard` holds. `key` tells it from the user's others there.
-    pub async fn claim_in(files: &Files, parent: FsPath, guard: Option<Op>, key: &str, user: &User) -> Result<Self> {
-        let folder = parent.join(&private_folder_name(user, key))?;
-        let draft = Self::claim_draft(files, &folder, DraftKind::Import, (&[], guard), user).await?;
+    /// A draft in the private `folder`, for an update's new names.
+    pub async fn claim_in(files: &Files, folder: FsPath, user: &User) -> Result<Self> {
+        let parent = folder.parent().context("a draft's folder has a parent")?;
+        let draft = Self::claim_draft(files, &folder, DraftKind::Import, &[], user).await?;
         Ok(Self { files: files.clone(), parent, folder, draft, has_made_parent: false })
     }
 
@@ -73,7 +73,7 @@ impl StagedTree {
         files: &Files,
         folder: &FsPath,
         kind: DraftKind,
-        (parents, guard): (&[(FsPath, Vec<Op>)], Option<Op>),
+        parents: &[(FsPath, Vec<Op>)],
         user: &User,
     ) -> Result<FsPath> {
         let parent = folder.parent().context("a draft's folder has a parent")?;
@@ -85,9 +85,7 @@ impl StagedTree {
                     files.run([make].into_iter().chain(step).collect()).await?;
                 }
             }
-            files
-                .run(guard.iter().cloned().chain([mkdir(&parent, None), mkdir(folder, Some(PRIVATE))]).collect())
-                .await?;
+            files.run(vec![mkdir(&parent, None), mkdir(folder, Some(PRIVATE))]).await?;
             // Where others may write, they could have taken the name first.
             let stat = files.lstat(folder).await?;
             if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {

@@ -1,37 +1,40 @@
 //! Updating a tree in pactfs so that all changes appear together, as with rsync's `--delay-updates`.
 //!
 //! Whoever waits for a marker such as `CopyComplete.txt` must not see it before the files that it vouches for. So each new or
-//! changed name is first made in a private [draft](crate::staging) inside its own folder, where it inherits what it would have
-//! in place. A new folder is filled there. One transaction then renames them all. A later run reuses what a killed one has left.
+//! changed name is first made in a private [draft](crate::staging), and a new folder is filled there. One transaction then renames
+//! them all. A later run reuses what a killed one has left.
+//!
+//! The draft lies beside the tree, so that whoever walks the tree does not meet it. It holds a *stand-in* for each folder that
+//! changes. That is made inside the folder and then moved, so what is made in it inherits what it would have in place.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, Kind, Op, Removal};
+use pactfs_types::op::{Answer, Kind, Op, Removal, Rights};
+use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::facts::Facts;
 use crate::inbound::{StoredDestination, attribute_change};
 use crate::listing::Listing;
-use crate::staging::{StagedTree, private_folder_name};
+use crate::staging::{PRIVATE, StagedTree, private_folder_name};
 use crate::stored::facts;
 use crate::tree::{CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, TreeFolder, join, split};
 
 /// A larger update takes several transactions: new folders first, and then the rest in the order of their times.
 const NAMES_PER_TRANSACTION: usize = 50_000;
 const NAMES_PER_STEP: usize = 256;
-const FOLDERS_AT_ONCE: usize = 16;
 
 pub struct Update<'a> {
     stored: &'a StoredDestination,
-    /// What tells this import's drafts from those of the user's other imports into the same tree.
-    key: String,
-    /// By the path of the folder that holds each.
-    drafts: Mutex<HashMap<String, Arc<OnceCell<StagedTree>>>>,
+    /// The private folder that holds the draft.
+    folder: FsPath,
+    draft: OnceCell<StagedTree>,
+    /// By the path of the folder that each stands in for.
+    stand_ins: Mutex<HashMap<String, Arc<OnceCell<FsPath>>>>,
     delayed: Mutex<Vec<DelayedName>>,
 }
 
@@ -44,21 +47,54 @@ struct DelayedName {
 }
 
 impl<'a> Update<'a> {
-    pub fn new(stored: &'a StoredDestination, key: String) -> Self {
-        Self { stored, key, drafts: Mutex::default(), delayed: Mutex::default() }
+    /// `source` tells this import's draft from those of the user's other imports into the same tree.
+    pub async fn new(stored: &'a StoredDestination, source: &str) -> Result<Self> {
+        let (files, top) = (&stored.tree.files, stored.tree.top.clone().without_final_slash());
+        let name = private_folder_name(&stored.user, &format!("/update/{}{source}", top.name().unwrap_or_default()));
+        let mut folder = top.join(&name)?;
+        if let Some(parent) = top.parent()
+            && !files.exists(&folder).await?
+        {
+            let rights = Rights { write: true, execute: true, ..Rights::default() };
+            match files
+                .run(vec![Op::CheckRights {
+                    path: format!("{}/", parent.as_str().trim_end_matches('/')).parse()?,
+                    rights,
+                }])
+                .await
+            {
+                Ok(_) => folder = parent.join(&name)?,
+                Err(error) if error.kind == ErrorKind::Denied => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Self { stored, folder, draft: OnceCell::new(), stand_ins: Mutex::default(), delayed: Mutex::default() })
     }
 
-    pub fn has_drafts(&self) -> bool {
-        !self.drafts.lock().is_empty()
+    /// Where its draft is, if it has one.
+    pub fn draft_folder(&self) -> Option<&FsPath> {
+        self.draft.get().map(|draft| &draft.folder)
     }
 
-    /// Claims the folder's draft once, which stops any earlier run that is still using it.
-    async fn draft_in(&self, folder: &str, guard: Option<Op>) -> Result<StagedTree> {
-        let (tree, cell) = (&self.stored.tree, self.drafts.lock().entry(folder.to_owned()).or_default().clone());
-        let claim = || async {
-            StagedTree::claim_in(&tree.files, tree.path(folder)?, guard, &self.key, &self.stored.user).await
+    /// Claims the draft once, which stops any earlier run that is still using it.
+    async fn draft(&self) -> Result<&StagedTree> {
+        let claim = || StagedTree::claim_in(&self.stored.tree.files, self.folder.clone(), &self.stored.user);
+        self.draft.get_or_try_init(claim).await
+    }
+
+    async fn stand_in_for(&self, folder: &Seen) -> Result<FsPath> {
+        let (tree, cell) = (&self.stored.tree, self.stand_ins.lock().entry(folder.path.clone()).or_default().clone());
+        let make = || async {
+            let name = private_folder_name(&self.stored.user, &format!("/stand-in/{}", folder.path));
+            let (from, to) = (tree.path(&folder.path)?.join(&name)?, self.draft().await?.draft.join(&name)?);
+            if !tree.files.exists(&to).await? {
+                let make = Op::Mkdir { path: from.clone(), parents: false, mode: Some(PRIVATE) };
+                let moving = Op::Rename { from, to: to.clone(), replace: false };
+                tree.files.run(vec![tree.expect(&folder.path, folder.id)?, make, moving]).await?;
+            }
+            anyhow::Ok(to)
         };
-        cell.get_or_try_init(claim).await.cloned()
+        cell.get_or_try_init(make).await.cloned()
     }
 
     /// Leaves out the tasks that an earlier run has done in the draft. The others replace whatever has their names there.
@@ -127,12 +163,8 @@ impl DestinationTree for Update<'_> {
         self.stored.have_same_bytes(folder, files).await
     }
 
-    /// A killed run's draft goes at the end, even if this run has no use for it.
-    async fn sweep(&self, path: String) -> Result<()> {
-        let (folder, name) = split(&path);
-        if name == private_folder_name(&self.stored.user, &self.key) && !self.is_delayed(folder) {
-            self.drafts.lock().entry(folder.to_owned()).or_default();
-        }
+    /// What looks like a draft in the tree may be somebody's own. Ours goes at the end.
+    async fn sweep(&self, _: String) -> Result<()> {
         Ok(())
     }
 
@@ -147,9 +179,9 @@ impl DestinationTree for Update<'_> {
         if new.is_empty() {
             return Ok(());
         }
-        let staging = self.draft_in(&folder.path, Some(self.stored.tree.expect(&folder.path, folder.id)?)).await?;
+        let stand_in = self.stand_in_for(folder).await?;
         for NameChange { name, replaces, deed, .. } in &new {
-            self.stored.tree.detour(join(&folder.path, name), staging.draft.join(name)?);
+            self.stored.tree.detour(join(&folder.path, name), stand_in.join(name)?);
             let order = deed.original().map_or(Some(i64::MAX), |it| (it.kind != Kind::Dir).then_some(it.mtime_ns));
             self.delayed.lock().push(DelayedName {
                 folder: folder.clone(),
@@ -179,9 +211,11 @@ impl DestinationTree for Update<'_> {
             };
             self.stored.counted(self.stored.tree.files.atomically(move_all)).await?;
         }
-        let folders = Vec::from_iter(self.drafts.lock().keys().cloned());
-        let remove = async |folder: String| self.draft_in(&folder, None).await?.remove().await;
-        stream::iter(folders).map(remove).buffer_unordered(FOLDERS_AT_ONCE).try_collect().await
+        // A killed run's draft goes too, even if this run had no use for it.
+        if self.draft.initialized() || self.stored.tree.files.exists(&self.folder).await? {
+            self.draft().await?.clone().remove().await?;
+        }
+        Ok(())
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {

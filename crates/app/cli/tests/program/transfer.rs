@@ -125,7 +125,7 @@ fn an_import_makes_no_hard_link_through_a_link_that_is_planted_meanwhile() {
     datanodes.iter().for_each(|name| cluster.pause(name).unwrap());
     let import = std::thread::scope(|scope| {
         let import = scope.spawn(|| cluster.try_sh("pactfs import tree /data"));
-        cluster.sh("until pactfs ls /data/first | grep draft; do sleep 0.02; done; pactfs rm /data/first/a; pactfs ln -s /closed/a /data/first/a");
+        cluster.sh("until pactfs ls -R / | grep -c 'draft.*/.pactfs-draft' | grep -x '[2-9]'; do sleep 0.02; done; pactfs rm /data/first/a; pactfs ln -s /closed/a /data/first/a");
         datanodes.iter().for_each(|name| cluster.resume(name).unwrap());
         import.join().unwrap()
     });
@@ -751,14 +751,29 @@ fn an_update_appears_whole_and_a_later_run_reuses_what_a_failed_one_has_staged()
         bad=run/data/new/deep/$(printf '\xff'); mkdir -p "$bad"
         pactfs import run /run >&2 && exit 1
         pactfs ls /run /run/data | grep -c 'complete\|new\|600' || true; pactfs cat /run/data/0
-        draft=$(pactfs ls /run | grep pactfs-draft); version() { pactfs stat --json $1 | grep -o '"version":"[^"]*"'; }
-        staged=$(version /run/$draft/$(pactfs ls /run/$draft)/complete)
+        version() { pactfs stat --json $1 | grep -o '"version":"[^"]*"'; }
+        staged=$(version /$(pactfs ls -R / | grep 'draft.*/complete'))
         rm -r run/data/new/deep run/data/new/gone run/withdrawn; pactfs import run /run >&2
         [ "$staged" = "$(version /run/complete)" ]
-        pactfs export /run back >&2; diff -r run back; pactfs ls -R /run | grep -c pactfs-draft || true"#);
+        pactfs export /run back >&2; diff -r run back; pactfs ls -R / | grep -c pactfs-draft || true"#);
     assert_eq!(printed, "0\nold\n0\n");
 }
 
+#[test]
+fn an_updates_draft_lies_outside_the_tree_and_its_files_inherit_as_in_place() {
+    let cluster = Cluster::new();
+    cluster.add_user("alice", "lab");
+    cluster.add_user("bob", "lab");
+    let printed = cluster.sh(r#"umask 022; as() { pactfs --cluster $1.toml "${@:2}"; }
+        mkdir -p run/lane; as alice import run /run >&2; pactfs set-copies 2 /run/lane >&2
+        echo new > run/lane/reads; mkdir run/lane/bad; touch run/lane/bad/$(printf '\xff')
+        as alice import run /run >&2 && exit 1
+        as bob ls -R /run; rm -r run/lane/bad; as alice import run /run >&2
+        pactfs stat --json /run/lane/reads | grep -o '"copies":[0-9]*'"#);
+    assert_eq!(printed, "lane\n\"copies\":2\n");
+}
+
+/// The draft is in the tree only because its owner may not write beside that.
 #[test]
 fn copies_of_a_tree_leave_out_an_imports_drafts_and_say_so() {
     let cluster = Cluster::new();
@@ -766,10 +781,10 @@ fn copies_of_a_tree_leave_out_an_imports_drafts_and_say_so() {
     cluster.add_user("bob", "lab");
     let printed = cluster.sh(r#"umask 022; as() { pactfs --cluster $1.toml "${@:2}"; }
         mkdir -p run/.pactfs-draft-{notes,0123456789abcdef}; echo mine | tee run/first > run/.pactfs-draft-0123456789abcdef/own
-        as alice import run /run >&2; cp -a run published
+        as alice import run /run >&2; cp -a run published; pactfs chmod 755 / >&2
         mkdir run/lane; echo new > run/second; touch run/lane/$(printf '\xff')
         as alice import run /run >&2 && exit 1
-        pactfs snapshot create now >&2
+        pactfs chmod 1777 / >&2; pactfs snapshot create now >&2
         for user in alice bob; do
             as $user get -r /run got-$user 2> said; diff -r published got-$user >&2
             as $user export /run exported-$user >&2 2>> said; diff -r published exported-$user >&2

@@ -60,7 +60,8 @@ impl Transaction {
     pub(super) fn clashes(&self) -> Vec<FsPath> {
         let newest = Newest(self.snapshot.newest());
         let merge = self.plan_merge(&newest);
-        let is_folder = |view: ReadView<'_>, name: &Key| view.get::<DirEntry>(name).is_some_and(|it| it.kind == Kind::Dir);
+        let is_folder =
+            |view: ReadView<'_>, name: &Key| view.get::<DirEntry>(name).is_some_and(|it| it.kind == Kind::Dir);
         let names = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Entry)).filter_map(|ours| {
             let name = merge.moved(ours).unwrap_or_else(|| ours.clone());
             // Two new folders that are too unlike to merge. A second try would use the rival's.
