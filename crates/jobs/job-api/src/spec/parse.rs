@@ -85,10 +85,11 @@ struct WrittenStage {
     data: bool,
     #[serde(default)]
     own_data: bool,
+    #[serde(default, with = "Since::<8>")]
     mount_at: Option<Spanned<String>>,
     // Lets tasks list the folders that their siblings write in: 12 such Snakemake jobs needed 12 attempts, not 51. Off,
     // since it allows write skew. Turn it on for programs that read more than they depend on. See journal/snakemake.md.
-    #[serde(default)]
+    #[serde(default, with = "Since::<8>")]
     snapshot_isolation: bool,
     #[serde(default)]
     outputs: Vec<Spanned<String>>,
