@@ -10,17 +10,15 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::ops::Range;
 
 use pactfs_types::op::{Answer, AttributeChange, JOBS_FOLDER, Kind, Op, SYSTEM_FOLDER};
-use pactfs_types::{FsPath, InodeId, Position, Read, Result};
+use pactfs_types::{FsPath, Position, Read, Result};
 
 use super::facts::Fact;
 use super::reads::{CheckedPrefix, ReadSet};
 use super::resolve::Resolved;
 use super::{Contested, Transaction};
 use crate::rows::DirEntry;
-use crate::rows::extents::StoredExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
 use crate::rows::view::ReadView;
@@ -105,9 +103,5 @@ impl Latest for Newest<'_> {
 
     fn may_have_changed(&self, _: &Key, _: Position) -> bool {
         true
-    }
-
-    fn extents(&self, file: InodeId, range: Range<u64>) -> impl Iterator<Item = StoredExtent> {
-        self.0.stored_extents(file, range)
     }
 }
