@@ -115,6 +115,7 @@ impl World {
                     checkpoint_gap: Duration::from_secs(3),
                     // Half of the schedulers have workers pass on even the smallest routes.
                     route_bytes_sent: (host.random() % 2) as usize * pactfs_scheduler::ROUTE_BYTES_SENT,
+                    push_bytes_min: knobs.push_bytes_min,
                     timeouts,
                 };
                 Box::new(Scheduler::start(

@@ -30,6 +30,8 @@ pub struct JobPlan {
     /// A task that always fails.
     pub doomed: Option<(Stage, u32)>,
     pub variety: Variety,
+    /// If set, each map prints this many lines of 100 bytes, with keys that seldom repeat.
+    pub bulk_lines: Option<u64>,
     pub map_habits: Habits,
     pub reduce_habits: Habits,
 }
@@ -102,6 +104,7 @@ impl JobPlan {
             has_duplicates: dice.percent(85),
             doomed: dice.percent(6).then(|| dice.pick(&[(Stage::Map, 0), last_task])),
             variety: dice.pick(&[Variety::Nothing, Variety::AttemptNumber, Variety::Chance(30), Variety::Chance(100)]),
+            bulk_lines: None,
             map_habits: Habits::draw(dice, maps),
             reduce_habits: Habits::draw(dice, reduces),
         }

@@ -41,6 +41,8 @@ pub struct Knobs {
     pub workers: Vec<(NodeName, u32)>,
     /// If there are any, clients submit them and do nothing else.
     pub jobs: Vec<JobPlan>,
+    /// With 0, even the smallest shuffles are pushed while their maps run.
+    pub push_bytes_min: u64,
     pub has_batch_scripts: bool,
     /// Whether clients read from leased folders, and do nothing else.
     pub has_leases: bool,
@@ -89,6 +91,7 @@ impl Knobs {
             namenode,
             workers: Vec::new(),
             jobs: Vec::new(),
+            push_bytes_min: pactfs_scheduler::PUSH_BYTES_MIN,
             has_batch_scripts: false,
             has_leases: false,
             clock_rates: [1000, 1000, 1000, 800, 1250],
@@ -109,6 +112,7 @@ impl Knobs {
         let (workers, slots, jobs) = if is_wide { (40, 1, 1) } else { (dice.within(2..=6), 4, dice.within(2..=6)) };
         self.workers = names("worker", workers as usize).map(|name| (name, dice.within(1..=slots) as u32)).collect();
         self.jobs = (0..jobs as usize).map(|number| JobPlan::draw(dice, number, self.trouble, is_wide)).collect();
+        self.push_bytes_min = dice.pick(&[0, 0, 0, self.push_bytes_min]);
     }
 }
 

@@ -14,6 +14,7 @@ mod open_files;
 mod preemption;
 pub(crate) mod repair;
 mod rollbacks;
+mod shuffles;
 mod sick;
 mod stream_sweep;
 

@@ -33,7 +33,7 @@ use crate::queues::QueueChange;
 use crate::report::{AttemptReport, JobStatus, Origin, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
-use crate::runs::{Routes, RoutesId, RunId};
+use crate::runs::{PushPlan, Routes, RoutesId, RunId};
 use crate::scripts::{ScriptOrder, ScriptRequest, ScriptResponse, ScriptUpdate};
 use crate::spec::Mistake;
 use crate::win::Win;
@@ -390,6 +390,8 @@ pub enum Order {
         id: RoutesId,
         from: Arc<str>,
     },
+    /// Push the job's runs to the homes of its reduces, until those begin.
+    Push(JobId, Arc<PushPlan>),
     Run(Assignment),
     /// Stop this attempt, because another has won or the job has ended.
     Stop(AttemptId),
@@ -402,10 +404,11 @@ pub enum Order {
         job: JobId,
         all: bool,
     },
-    /// Put these runs in the filesystem.
+    /// Put these runs in the filesystem. Unless the seal names them, that commits their maps, and is not done once there is one.
     Save {
         job: JobId,
         runs: Vec<RunId>,
+        are_sealed: bool,
     },
     /// Since format 4.
     Script(ScriptOrder),

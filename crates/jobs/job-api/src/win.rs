@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pactfs_records::Partition;
+use pactfs_records::{KeySample, Partition};
 use pactfs_types::format::Since;
 use pactfs_types::used_rows::{NoteOfRows, ReadRow, UsedRows};
 use pactfs_types::{Error, Format, InodeId, NodeName, Result, wire};
@@ -150,6 +150,11 @@ impl Win {
         Some(RunId { map, bytes: self.output_bytes, fingerprint: run.recipe.fingerprint })
     }
 
+    /// The samples of these maps' keys.
+    pub fn samples(wins: &[Arc<Self>]) -> impl Iterator<Item = &KeySample> {
+        wins.iter().filter_map(|win| Some(&win.run.as_ref()?.sample))
+    }
+
     pub fn saved(self) -> Self {
         Self { run: self.run.map(|run| RunSummary { saved: true, ..run }), ..self }
     }
@@ -191,10 +196,14 @@ pub struct Seal {
 impl Seal {
     /// `wins` are in the order of their maps. It blocks.
     pub fn new(partitioning: pactfs_records::Partitioning, wins: &[Arc<Win>]) -> Self {
-        let partitions = partitioning.partitions(wins.iter().filter_map(|win| Some(&win.run.as_ref()?.sample)));
+        Self::with_partitions(partitioning.partitions(Win::samples(wins)).into(), wins)
+    }
+
+    /// The same, with partitions that have been chosen already.
+    pub fn with_partitions(partitions: Arc<[Partition]>, wins: &[Arc<Win>]) -> Self {
         // A recorded map's rows are taken from its record alone.
         let sealed = |win: &Win| if win.is_recorded() { win.abridged().with_rows(TaskRows::None) } else { win.clone() };
-        Self { partitions: partitions.into(), wins: wins.iter().map(|win| sealed(win).without_sample()).collect() }
+        Self { partitions, wins: wins.iter().map(|win| sealed(win).without_sample()).collect() }
     }
 
     /// The maps' rows follow the seal itself, where release 0.1.0 does not read.

@@ -18,5 +18,7 @@ pub struct SchedulerConfig {
     pub checkpoint_gap: Duration,
     /// What it sends of one version of a job's routes, to all workers together. Further workers fetch them from each other.
     pub route_bytes_sent: usize,
+    /// The least that a holder pushes to another worker at a time, which also decides how large a shuffle must be to be pushed.
+    pub push_bytes_min: u64,
     pub timeouts: SchedulerTimeouts,
 }

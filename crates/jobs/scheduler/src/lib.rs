@@ -60,6 +60,7 @@ use crate::active::Active;
 pub use crate::config::SchedulerConfig;
 use crate::lease::Standby;
 use crate::lifelines::Lifelines;
+pub use crate::policy::pushing::PUSH_BYTES_MIN;
 pub use crate::policy::route_tree::ROUTE_BYTES_SENT;
 use crate::reach::Reach;
 

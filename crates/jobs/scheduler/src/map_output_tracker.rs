@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_job_api::runs::{Holder, Recipe, Routes, RunId, Saving};
+use pactfs_job_api::runs::{Holder, PushPlan, Recipe, Routes, RunId, Saving, is_worth_saving};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_records::Partition;
 use pactfs_types::NodeName;
@@ -33,22 +33,17 @@ pub(crate) struct MapOutputTracker {
     unsaved: BTreeSet<u32>,
     /// Those of them whose runs have no holder.
     lost: BTreeSet<u32>,
+    /// Those of them that are held, and took so long to make that they are worth saving.
+    dear: BTreeSet<u32>,
     /// The maps whose runs are saved, and have no holder.
     orphans: BTreeSet<u32>,
-    locations: BTreeMap<NodeName, HolderLocation>,
+    addrs: BTreeMap<NodeName, Arc<str>>,
     /// The holders that have been told to save and have yet to report, with when they were told.
     saving: BTreeMap<NodeName, Instant>,
     /// The keys of each reduce. They are known once the map stage is sealed.
     partitions: Option<Arc<[Partition]>>,
     /// What reduces are told, until something changes.
     routes: Option<Arc<Routes>>,
-}
-
-/// A holder's machine, and its address.
-#[derive(Clone)]
-pub(crate) struct HolderLocation {
-    pub host: Arc<str>,
-    pub addr: Arc<str>,
 }
 
 #[derive(Default)]
@@ -73,6 +68,11 @@ impl TrackedRun {
         self.copies.iter().rev().find(|(_, win)| win.run_id(0) == wanted).map(|&(holder, _)| holder)
     }
 
+    fn is_dear(&self) -> bool {
+        let work = |win: &Win| Some(Duration::from_millis(win.winner.as_ref()?.duration_ms));
+        self.win().is_some_and(|win| work(win).is_some_and(|work| is_worth_saving(work, win.output_bytes)))
+    }
+
     fn is_empty(&self) -> bool {
         self.win().is_some_and(|win| win.run_id(0).is_none())
     }
@@ -92,8 +92,8 @@ impl MapOutputTracker {
         });
     }
 
-    pub fn note_copy(&mut self, map: u32, win: &Win, holder: NodeName, location: &HolderLocation) {
-        self.locations.insert(holder, location.clone());
+    pub fn note_copy(&mut self, map: u32, win: &Win, holder: NodeName, addr: &Arc<str>) {
+        self.addrs.insert(holder, addr.clone());
         self.change(map, |run| {
             if !run.copies.iter().any(|(other, known)| *other == holder && known.run_id(map) == win.run_id(map)) {
                 run.copies.push((holder, Arc::new(win.abridged())));
@@ -104,7 +104,8 @@ impl MapOutputTracker {
     /// Before a job is planned, a worker may have named maps that it lacks.
     pub fn keep_only(&mut self, maps: u32) {
         self.runs.split_off(&maps);
-        [&mut self.unsaved, &mut self.lost, &mut self.orphans].into_iter().for_each(|set| _ = set.split_off(&maps));
+        let sets = [&mut self.unsaved, &mut self.lost, &mut self.dear, &mut self.orphans];
+        sets.into_iter().for_each(|set| _ = set.split_off(&maps));
     }
 
     pub fn seal(&mut self, Seal { partitions, wins }: Seal) {
@@ -117,7 +118,7 @@ impl MapOutputTracker {
     /// Returns the runs that it held, if there were any.
     pub fn strike_off(&mut self, holder: NodeName) -> Option<Vec<(u32, Arc<Win>)>> {
         self.saving.remove(&holder);
-        self.locations.remove(&holder)?;
+        self.addrs.remove(&holder)?;
         let held = self.copies().filter(|&(other, ..)| other == holder).map(|(_, map, win)| (map, win.clone()));
         let held = Vec::from_iter(held);
         for &(map, _) in &held {
@@ -141,8 +142,12 @@ impl MapOutputTracker {
     pub fn note_saved(&mut self, holder: NodeName, saved: &[RunId]) {
         self.saving.remove(&holder);
         for id in saved {
-            if self.runs.contains_key(&id.map) {
+            let Some(run) = self.runs.get(&id.map) else { continue };
+            if self.is_sealed() {
                 self.change(id.map, |run| run.saved = true);
+            } else if let Some((_, win)) = run.copies.iter().find(|(_, win)| win.run_id(id.map) == Some(*id)) {
+                // Its map has committed, so this run counts in place of any other.
+                self.note_win(id.map, &Win::clone(win).saved());
             }
         }
     }
@@ -155,6 +160,7 @@ impl MapOutputTracker {
         for (set, belongs) in [
             (&mut self.unsaved, matters && !run.saved),
             (&mut self.lost, matters && !run.saved && !is_held),
+            (&mut self.dear, matters && !run.saved && is_held && run.is_dear()),
             (&mut self.orphans, matters && run.saved && !is_held),
         ] {
             _ = if belongs { set.insert(map) } else { set.remove(&map) };
@@ -214,7 +220,6 @@ impl MapOutputTracker {
     pub fn begin_saving(&mut self, maps: Option<&[u32]>, now: Instant) -> BTreeMap<NodeName, Vec<RunId>> {
         let mut orders = BTreeMap::<NodeName, Vec<RunId>>::new();
         let maps: Vec<u32> = match maps {
-            _ if !self.is_sealed() => Vec::new(),
             Some(maps) => maps.iter().copied().filter(|map| self.unsaved.contains(map)).collect(),
             None => self.unsaved.iter().copied().collect(),
         };
@@ -226,6 +231,10 @@ impl MapOutputTracker {
         }
         self.saving.extend(orders.keys().map(|&holder| (holder, now)));
         orders
+    }
+
+    pub fn dear(&self) -> &BTreeSet<u32> {
+        &self.dear
     }
 
     /// The saved runs that nobody answers for. Any worker can be given them with [`Self::note_copy`]: it reads their
@@ -240,7 +249,7 @@ impl MapOutputTracker {
     }
 
     pub fn holders(&self) -> impl ExactSizeIterator<Item = NodeName> {
-        self.locations.keys().copied()
+        self.addrs.keys().copied()
     }
 
     /// Call it only once the map stage is sealed, and while no run is lost or an orphan.
@@ -252,13 +261,18 @@ impl MapOutputTracker {
         self.routes.clone().expect("just listed")
     }
 
-    /// For each reduce, the machines of its relays, if the shuffle has any.
-    pub fn relay_hosts(&self) -> Vec<Arc<[Arc<str>]>> {
-        let Routes { partitions, holders, grid: Some(grid), .. } = self.list_routes() else { return Vec::new() };
+    /// For each reduce, the addresses of the workers on which it had best run: its relays if the shuffle has any, or else its home
+    /// if the seal has kept the partitions that were pushed.
+    pub fn places_of_reduces(&self, pushed: Option<&PushPlan>) -> Vec<Arc<[Arc<str>]>> {
+        let Routes { partitions, holders, grid, .. } = self.list_routes();
         let mut by_reduce = Vec::with_capacity(partitions.len());
-        while by_reduce.len() < partitions.len() {
-            let hosts = grid.relays(by_reduce.len()).map(|relay| self.locations[&holders[relay].name].host.clone());
-            by_reduce.resize(grid.slice_of(by_reduce.len()).end, hosts.collect());
+        if let Some(grid) = grid {
+            while by_reduce.len() < partitions.len() {
+                let relays = grid.relays(by_reduce.len()).map(|relay| holders[relay].addr.clone());
+                by_reduce.resize(grid.slice_of(by_reduce.len()).end, relays.collect());
+            }
+        } else if let Some(plan) = pushed.filter(|plan| plan.partitions == partitions) {
+            plan.homes.iter().for_each(|home| by_reduce.resize(home.reduces.end, [home.addr.clone()].into()));
         }
         by_reduce
     }
@@ -270,8 +284,7 @@ impl MapOutputTracker {
                 held.entry(holder).or_default().push(id);
             }
         }
-        let holders =
-            held.into_iter().map(|(name, runs)| Holder { name, addr: self.locations[&name].addr.clone(), runs });
+        let holders = held.into_iter().map(|(name, runs)| Holder { name, addr: self.addrs[&name].clone(), runs });
         Routes::new(
             self.partitions.clone().expect("sealed before reducing"),
             holders.collect(),

@@ -35,6 +35,11 @@ pub(crate) enum SegmentSource {
 pub(crate) type CutList = Vec<Option<Vec<RunSegment>>>;
 
 impl Cut {
+    /// Whether it has all of its bytes with it.
+    pub fn is_enclosed(&self) -> bool {
+        self.segments.iter().all(|segment| segment.source == SegmentSource::Enclosed)
+    }
+
     /// Leaves the bytes to be fetched from the holder, if there are more than `bytes_max`.
     pub fn within(mut self, bytes_max: u64) -> Self {
         if self.enclosed.len() as u64 > bytes_max {

@@ -7,7 +7,8 @@
 //! dead or a slow holder, and need not: only the scheduler declares a run lost.
 //!
 //! A detour adds load, so the hedging delay adapts: the longer other holders have lately taken, the longer one is
-//! waited for.
+//! waited for. As in the ski-rental problem, a holder also gets as long as saving its runs would take. A slow holder of a large
+//! shuffle would otherwise have to send everything twice.
 
 use std::time::Duration;
 
@@ -58,23 +59,25 @@ impl Detours {
         tokio::select! {
             biased;
             answer = call => answer,
-            () = self.head_start(times, false) => Err("no answer in time".to_owned()),
+            () = self.head_start(times, HEAD_START) => Err("no answer in time".to_owned()),
         }
     }
 
     /// Runs `direct`, a call to `holder`, and starts the detour too if that is slow or fails. Returns the call's
-    /// answer, or nothing if the holder's runs are now to be read from the filesystem.
+    /// answer, or nothing if the holder's runs are now to be read from the filesystem. `cost` is how long saving them
+    /// would take.
     pub async fn hedge<T>(
         &self,
         job: &Job,
         holder: &Holder,
         has_been_silent: bool,
+        cost: Duration,
         direct: impl Future<Output = Result<T, String>>,
     ) -> Result<Option<T>, Starved> {
         let saving = || self.await_saving(job, Some(holder.runs.iter().map(|run| run.map).collect()));
         let late_detour = async {
             let is_hasty = has_been_silent || self.host.now() < *self.hasty_until.lock();
-            self.head_start(1, is_hasty).await;
+            self.head_start(1, cost.clamp(if is_hasty { HASTY_HEAD_START } else { HEAD_START }, HEAD_START_MAX)).await;
             saving().await
         };
         let (why, saved) = tokio::select! {
@@ -113,8 +116,8 @@ impl Detours {
     }
 
     /// Sleeps for `times` hedging delays. Slow answers that come meanwhile make the sleep longer.
-    async fn head_start(&self, times: u32, is_hasty: bool) {
-        let (start, least) = (self.host.now(), if is_hasty { HASTY_HEAD_START } else { HEAD_START });
+    async fn head_start(&self, times: u32, least: Duration) {
+        let start = self.host.now();
         loop {
             let end = start + (self.slowness() * SLOWNESS_FACTOR).clamp(least, HEAD_START_MAX) * times;
             if self.host.now() >= end {

@@ -9,17 +9,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::Client;
-use pactfs_host::Host;
+use pactfs_host::{Host, Task};
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::runs::{Generation, Routes, RunId};
 use pactfs_job_api::win::Win;
 use pactfs_records::{Partition, RunIndex};
+use pactfs_types::{ErrorKind, NodeName};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::cut::{Cut, RunSegment, SegmentSource, join, length};
+use crate::inbox::Inbox;
 use crate::run::{ENTRY_BYTES, Run};
 use crate::saving::{commit_run, load_indexes, save_run};
 
@@ -41,6 +43,12 @@ pub(crate) struct JobRuns {
     cache_memory: Arc<Semaphore>,
     /// The last two versions that this worker was given, for the workers that are told to fetch them here.
     pub routes: Mutex<[Option<Arc<Routes>>; 2]>,
+    /// The holders whose runs a reduce on this worker has had saved, since it could not reach them.
+    pub gone_round: Mutex<FxHashSet<NodeName>>,
+    pub inbox: Inbox,
+    /// Pushes this worker's runs, until it is dropped. It waits on `has_grown` for more.
+    pub pusher: Mutex<Option<Task>>,
+    pub has_grown: Notify,
 }
 
 #[derive(Clone)]
@@ -74,6 +82,10 @@ impl JobRuns {
         Self {
             host: host.clone(),
             routes: Mutex::default(),
+            gone_round: Mutex::default(),
+            inbox: Inbox::default(),
+            pusher: Mutex::default(),
+            has_grown: Notify::new(),
             job: Mutex::new(job),
             client: Mutex::new(client),
             entries,
@@ -97,6 +109,18 @@ impl JobRuns {
 
     pub fn put(&self, id: RunId, win: Arc<Win>, run: Arc<Run>) {
         self.entries.lock().insert(id, HeldRun { win, run, saved_in: Arc::default() });
+        self.has_grown.notify_one();
+    }
+
+    /// The runs that are not empty, in the order of their maps.
+    pub fn held(&self) -> Vec<RunId> {
+        let mut runs = Vec::from_iter(self.entries.lock().keys().copied().filter(|run| run.bytes > 0));
+        runs.sort_unstable_by_key(|run| (run.map, run.fingerprint));
+        runs
+    }
+
+    pub fn stop_pushing(&self) {
+        let _dropped_unlocked = self.pusher.lock().take();
     }
 
     pub fn inventory(&self) -> Vec<(u32, Arc<Win>)> {
@@ -110,7 +134,7 @@ impl JobRuns {
         let held = || found.iter().filter_map(LocatedRun::held);
         let bytes: u64 = held().map(|run| length(&span(&run.index, &partitions))).sum();
         let is_brief = bytes <= BRIEF_BYTES_MAX && partitions.len() == 1 && held().all(|run| run.is_in_memory());
-        let cut = move || cut(&found, &partitions, bytes <= enclosed_max);
+        let cut = move || cut(&found, &partitions, enclosed_max);
         if is_brief { cut() } else { self.host.blocking(cut).await }.map_err(|error| error.to_string())
     }
 
@@ -118,7 +142,7 @@ impl JobRuns {
     pub async fn cut_saved(&self, runs: &[RunId], partition: &Partition) -> pactfs_types::Result<Cut> {
         let partitions = std::slice::from_ref(partition);
         let found = Vec::from_iter(self.locate_in_saved(runs, partitions).await?.into_iter().map(LocatedRun::Saved));
-        Ok(cut(&found, partitions, false).expect("nothing is read").remove(0))
+        Ok(cut(&found, partitions, 0).expect("nothing is read").remove(0))
     }
 
     pub async fn read(&self, ranges: Vec<(RunId, Range<u64>)>) -> Result<Vec<Bytes>, String> {
@@ -153,24 +177,43 @@ impl JobRuns {
         if unsaved.is_empty() || !self.client().exists(&job.id.mapping()).await.is_ok_and(|is_unsealed| is_unsealed) {
             return false;
         }
-        let commit = async |(id, HeldRun { win, run, saved_in }): (RunId, HeldRun)| {
-            let mut saved_generation = saved_in.lock().await;
-            match commit_run(&self.host, &self.client(), &job, id, &win, &run).await {
-                Ok(true) => {
-                    *saved_generation = Some(job.generation);
-                    let win = Arc::new(Win::clone(&win).saved().abridged());
-                    self.entries.lock().insert(id, HeldRun { win, run, saved_in: saved_in.clone() });
-                }
-                Ok(false) => _ = self.entries.lock().remove(&id),
-                Err(error) => {
-                    tracing::info!(job = %job.id, map = id.map, %error, "cannot commit a map's output yet");
-                    return false;
-                }
-            }
-            true
+        let commit = async |(id, _): (RunId, HeldRun)| {
+            let note =
+                |error: &_| tracing::info!(job = %job.id, map = id.map, %error, "cannot commit a map's output yet");
+            self.commit(&job, id).await.inspect_err(note).is_ok()
         };
         let changes: Vec<bool> = stream::iter(unsaved).map(commit).buffer_unordered(SAVES_AT_ONCE).collect().await;
         changes.contains(&true)
+    }
+
+    /// Saves runs before the seal, which commits their maps. Returns those that now count. One whose commit meets the seal or an
+    /// outage is left out, and the scheduler will order it saved again.
+    pub async fn save_unsealed(&self, job: &Job, runs: &[RunId]) -> Result<Vec<RunId>, String> {
+        failpoint("told-to-save").await;
+        let commit = async |id: RunId| match self.commit(job, id).await {
+            Ok(counts) => Ok(counts.then_some(id)),
+            Err(error) if error.kind == ErrorKind::Corrupt => Err(error.to_string()),
+            Err(error) => {
+                tracing::info!(job = %job.id, map = id.map, %error, "cannot commit a map's output yet");
+                Ok(None)
+            }
+        };
+        let saved = stream::iter(runs.to_vec()).map(commit).buffer_unordered(SAVES_AT_ONCE).try_collect::<Vec<_>>();
+        Ok(saved.await?.into_iter().flatten().collect())
+    }
+
+    /// Returns whether this run counts. If another attempt has committed first, it is dropped.
+    async fn commit(&self, job: &Job, id: RunId) -> pactfs_types::Result<bool> {
+        let Ok(HeldRun { win, run, saved_in }) = self.entry(id) else { return Ok(false) };
+        let mut saved_generation = saved_in.lock().await;
+        if !commit_run(&self.host, &self.client(), job, id, &win, &run).await? {
+            self.entries.lock().remove(&id);
+            return Ok(false);
+        }
+        *saved_generation = Some(job.generation);
+        let win = Arc::new(Win::clone(&win).saved().abridged());
+        self.entries.lock().insert(id, HeldRun { win, run, saved_in: saved_in.clone() });
+        Ok(true)
     }
 
     pub fn has_unsaved(&self) -> bool {
@@ -229,24 +272,42 @@ fn span(index: &RunIndex, partitions: &[Partition]) -> Range<u64> {
     first.start..located.next_back().map_or(first.end, |last| last.end)
 }
 
-/// It blocks, unless it encloses nothing or the runs are in memory.
-fn cut(runs: &[LocatedRun], partitions: &[Partition], enclose: bool) -> io::Result<Vec<Cut>> {
+/// The same without the lines of their neighbours. It blocks, unless the run is in memory.
+fn exact_span(run: &Run, partitions: &[Partition]) -> io::Result<Range<u64>> {
+    let (Some(Partition::Range { from, .. }), Some(Partition::Range { until, .. })) =
+        (partitions.first(), partitions.last())
+    else {
+        return Ok(span(&run.index, partitions));
+    };
+    run.index.locate_exactly(&Partition::Range { from: from.clone(), until: until.clone() }, |bytes| run.read(bytes))
+}
+
+/// It blocks, unless the runs are in memory or saved.
+fn cut(runs: &[LocatedRun], partitions: &[Partition], enclosed_max: u64) -> io::Result<Vec<Cut>> {
+    let held = || runs.iter().filter_map(LocatedRun::held);
+    let fit = |spans: &[Range<u64>]| spans.iter().map(length).sum::<u64>() <= enclosed_max;
+    // What is enclosed is trimmed as it is read, which is cheaper than a search.
+    let mut spans = Vec::from_iter(held().map(|run| span(&run.index, partitions)));
+    if !fit(&spans) {
+        spans = held().map(|run| exact_span(run, partitions)).collect::<io::Result<_>>()?;
+    }
+    let (enclose, mut spans) = (fit(&spans), spans.into_iter());
     let mut cuts = vec![(Vec::new(), Vec::new()); partitions.len()];
     for (run, found) in (0..).zip(runs) {
-        let (located, source) = match found {
+        let (located, span, source) = match found {
             LocatedRun::Held(held) => (
                 &locate(&held.index, partitions),
+                spans.next().expect("each held run has one"),
                 if enclose { SegmentSource::Enclosed } else { SegmentSource::Holder },
             ),
-            LocatedRun::Saved(located) => (located, SegmentSource::Filesystem),
+            LocatedRun::Saved(located) => (located, 0..u64::MAX, SegmentSource::Filesystem),
         };
-        let span = found.held().map(|held| span(&held.index, partitions)).unwrap_or_default();
         let content = found.held().filter(|_| enclose).map(|held| held.read(span.clone())).transpose()?;
-        for (nth, mut bytes) in located.iter().cloned() {
-            let (partition, (segments, enclosed)) = (&partitions[nth], &mut cuts[nth]);
-            if let Some(content) = &content {
-                let within = bytes.start.wrapping_sub(span.start) as usize..bytes.end.wrapping_sub(span.start) as usize;
-                let lines = content.get(within).ok_or_else(|| io::Error::other("the partitions are out of order"))?;
+        for (nth, bytes) in located {
+            let (partition, (segments, enclosed)) = (&partitions[*nth], &mut cuts[*nth]);
+            let mut bytes = bytes.start.max(span.start)..bytes.end.min(span.end);
+            if let Some(content) = content.as_ref().filter(|_| !bytes.is_empty()) {
+                let lines = &content[(bytes.start - span.start) as usize..(bytes.end - span.start) as usize];
                 let own = partition.trim(lines);
                 bytes = bytes.start + own.start as u64..bytes.start + own.end as u64;
                 enclosed.push(content.slice_ref(&lines[own]));
@@ -255,4 +316,29 @@ fn cut(runs: &[LocatedRun], partitions: &[Partition], enclose: bool) -> io::Resu
         }
     }
     Ok(cuts.into_iter().map(|(segments, enclosed)| Cut { segments, enclosed: join(enclosed) }).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_records::{Partitioning, SortBudget, Sorter};
+
+    use super::*;
+    use crate::run::RunStorage;
+
+    /// With this many reduces, the index alone would have them fetch the run more than twice.
+    #[test]
+    fn reduces_that_fetch_by_range_are_told_of_each_byte_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = RunStorage::clear(folder.path().into(), 8 << 20, 1 << 20).unwrap();
+        let budget = SortBudget { memory_bytes: 64 << 20, scratch: folder.path().into() };
+        let mut sorter = Sorter::new(Partitioning::Range { parts: 1000 }, budget);
+        (0..100_000).for_each(|line| sorter.push(format!("{line:09}\n").as_bytes()).unwrap());
+        let run = Arc::new(storage.sort_into_run(sorter).unwrap().ok().unwrap());
+        let (runs, key) = ([LocatedRun::Held(run)], |part: u64| format!("{:09}", part * 100).into_bytes());
+        for part in 0..1000 {
+            let cuts = cut(&runs, &[Partition::Range { from: key(part), until: Some(key(part + 1)) }], 0).unwrap();
+            let own = RunSegment { run: 0, bytes: part * 1000..(part + 1) * 1000, source: SegmentSource::Holder };
+            assert_eq!(cuts[0].segments, [own]);
+        }
+    }
 }

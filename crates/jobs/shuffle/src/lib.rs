@@ -3,8 +3,8 @@
 //!
 //! A map's sorted output is its *run*. The worker that made it, its *holder*, keeps it in memory or in a local file
 //! that is never synced, and reduces fetch it from there. A run may be *saved* as well, as the content of its map's
-//! "won" record in the filesystem, where it cannot be lost. A map that changed anything, or that was long or large,
-//! saves its run when it commits.
+//! "won" record in the filesystem, where it cannot be lost. A map that changed anything saves its run when it
+//! commits. One that took long has it saved afterwards, in the background.
 //!
 //! # Why each map counts once
 //!
@@ -15,7 +15,8 @@
 //!
 //! 1. Sealing reads the "won" records, which take precedence, and removes a marker that every map's commit reads. So an
 //!    attempt that changed something and one that did not can never both count.
-//! 2. Reduces ask for runs by fingerprint, so all of them read the same ones.
+//! 2. Reduces ask for runs by fingerprint, so all of them read the same ones. What was pushed to a reduce before the seal
+//!    counts only if the seal names its fingerprint and its partition.
 //!
 //! # Why losing a run cannot change an answer
 //!
@@ -37,6 +38,7 @@
 //! |---|---|
 //! | `reading` | fetching and merging a reduce's input in bounded memory |
 //! | `store`, with `cut` and `relay` | the calls between workers |
+//! | `pushing`, `inbox` | sending runs ahead while maps still run, and keeping what arrives |
 //! | `detour` | reading through the filesystem when a holder cannot be reached |
 //! | `job_runs`, `run` | the runs that a worker holds, in memory or in files |
 //! | `saving` | runs in the filesystem |
@@ -47,7 +49,9 @@
 
 mod cut;
 mod detour;
+mod inbox;
 mod job_runs;
+mod pushing;
 mod reading;
 mod relay;
 mod run;

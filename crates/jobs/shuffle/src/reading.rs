@@ -1,22 +1,26 @@
 //! The reduce side of the shuffle: it fetches one partition of every run, and feeds them to a k-way merge in bounded
 //! memory.
 //!
-//! A reduce first asks for each holder's [`Cut`], which for a small partition brings the bytes too. If the rest fits in
-//! memory it is fetched whole, with one request to each holder for every few MiB. Otherwise the runs are merged in
-//! groups, and each run's reader fetches more whenever its share of the memory is used up. Lines with equal keys always
-//! come in the order of their maps.
+//! A reduce first takes what has been pushed to it, and asks each holder for its [`Cut`] of the other runs. For a small partition
+//! that brings the bytes too. If the rest fits in memory it is fetched whole, with one request to each holder for every few MiB.
+//! Otherwise each run gets two buffers. When the merge has emptied both of one run's, the empty buffers of all runs are filled
+//! together, so it waits for one round trip and not for one for each run. If the buffers would be too small, the runs are merged
+//! in groups. Lines with equal keys always come in the order of their maps.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::FileRange;
 use pactfs_job_api::job::{Job, TaskId};
-use pactfs_job_api::runs::{Grid, Holder, Routes, RunId, Starved};
+use pactfs_job_api::runs::{Grid, Holder, Routes, RunId, Starved, saving_time};
 use pactfs_records::{Partition, SortBudget, merge};
 use pactfs_types::{Error, NodeName};
 use parking_lot::Mutex;
@@ -25,6 +29,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::cut::{Cut, SegmentSource, length};
+use crate::inbox::PushedPieces;
 use crate::job_runs::JobRuns;
 use crate::store::{FETCH_BYTES_MAX, ShuffleStore};
 
@@ -36,8 +41,9 @@ const SAVED_RUNS_AT_ONCE: usize = 128;
 
 /// However little is wanted of a saved run, a whole chunk or two arrive.
 const SAVED_READS_AT_ONCE: usize = 2;
-/// How many runs of a partition larger than memory are merged at a time. More would make each read too small.
-const FAN_IN: usize = 256;
+/// A partition that is larger than memory is read in pieces of at least this size, which bounds how many runs are merged at a time.
+const READ_BYTES_MIN: usize = 32 << 10;
+const FAN_IN_MIN: usize = 256;
 /// What `merge` reckons for each run that it has open.
 const MERGE_BYTES_PER_RUN: usize = 32 << 10;
 
@@ -53,6 +59,8 @@ struct RunPiece<'a> {
     /// With none, what is unread comes from the filesystem.
     holder: Option<&'a Holder>,
     ready: Bytes,
+    /// What follows `ready`.
+    next: Bytes,
     unread: Range<u64>,
 }
 
@@ -61,6 +69,7 @@ struct Sources<'a> {
     job_runs: Arc<JobRuns>,
     input: &'a ReduceInput,
     partition: &'a Partition,
+    pushed: PushedPieces,
     /// The most that one holder may enclose in its cut.
     enclosed_max: u64,
     /// The holders whose runs are read from the filesystem after all.
@@ -81,21 +90,21 @@ impl ReduceInput {
         let mut pieces = runtime.block_on(sources.pieces()).map_err(pactfs_records::Error::Read)?;
         pieces.sort_unstable_by_key(|piece| piece.run.map);
 
-        let spare_bytes = budget.memory_bytes.saturating_sub(pieces.iter().map(|piece| piece.ready.len()).sum());
+        let fetched = pieces.iter().filter(|piece| !sources.pushed.lines.contains_key(&piece.run));
+        let spare_bytes = budget.memory_bytes.saturating_sub(fetched.map(|piece| piece.ready.len()).sum());
         let unread_bytes = pieces.iter().fold(0, |sum: u64, piece| sum.saturating_add(length(&piece.unread)));
-        let (read_bytes, merge_budget, batch) = if unread_bytes <= spare_bytes as u64 {
+        let fits = unread_bytes <= spare_bytes as u64;
+        let (read_bytes, merge_budget, batch) = if fits {
             (FETCH_BYTES_MAX, budget.clone(), pieces.len().max(1))
         } else {
-            let read_bytes = (spare_bytes / pieces.len().min(FAN_IN)).max(MERGE_BYTES_PER_RUN);
-            let merge_budget = SortBudget { memory_bytes: FAN_IN * MERGE_BYTES_PER_RUN, ..budget.clone() };
-            (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, FAN_IN)
+            let fan_in = FAN_IN_MIN.max(spare_bytes / (2 * READ_BYTES_MIN));
+            let read_bytes = READ_BYTES_MIN.max(spare_bytes / 2 / pieces.len().min(fan_in));
+            let merge_budget = SortBudget { memory_bytes: fan_in * MERGE_BYTES_PER_RUN, ..budget.clone() };
+            (FETCH_BYTES_MAX.min(read_bytes as u64), merge_budget, fan_in)
         };
-        let open = |mut pieces: Vec<_>| -> Vec<Box<dyn Read>> {
-            let reader = |piece| -> Box<dyn Read> { Box::new(PieceReader { runtime, sources, piece, read_bytes }) };
-            match runtime.block_on(sources.refill(&mut pieces, read_bytes)) {
-                Ok(()) => pieces.into_iter().map(reader).collect(),
-                Err(error) => vec![Box::new(Unreadable(Some(error)))],
-            }
+        let open = |pieces: Vec<_>| {
+            let (count, group) = (pieces.len(), Rc::new(RefCell::new(pieces)));
+            (0..count).map(move |nth| PieceReader { runtime, sources, group: group.clone(), nth, read_bytes, fits })
         };
         let mut pieces = pieces.into_iter();
         let batches =
@@ -112,8 +121,8 @@ impl ReduceInput {
         let sources = self.sources(shuffle_store, budget)?;
         let mut pieces = sources.pieces().await.map_err(pactfs_records::Error::Read)?;
         pieces.sort_unstable_by_key(|piece| piece.run.map);
-        sources.refill(&mut pieces, u64::MAX).await.map_err(pactfs_records::Error::Read)?;
-        let (runs, mut lines) = (pieces.into_iter().map(|piece| piece.ready.reader()), Vec::new());
+        sources.refill(&mut pieces, u64::MAX, true).await.map_err(pactfs_records::Error::Read)?;
+        let (runs, mut lines) = (pieces.into_iter().map(|piece| piece.ready.chain(piece.next).reader()), Vec::new());
         merge(runs, sources.partition, budget, &mut lines).map(|_| lines)
     }
 
@@ -128,7 +137,8 @@ impl ReduceInput {
         let partition = partition.ok_or_else(|| unreadable("its job has no such partition".to_owned()))?;
         let enclosed_max = FETCH_BYTES_MAX.min((budget.memory_bytes / 2 / self.routes.holders.len().max(1)) as u64);
         let (bypassed, saved_reads) = (Mutex::default(), Semaphore::new(SAVED_READS_AT_ONCE));
-        Ok(Sources { shuffle_store, job_runs, input: self, partition, enclosed_max, bypassed, saved_reads })
+        let pushed = job_runs.inbox.take(partition);
+        Ok(Sources { shuffle_store, job_runs, input: self, partition, pushed, enclosed_max, bypassed, saved_reads })
     }
 }
 
@@ -156,38 +166,62 @@ impl<'a> Sources<'a> {
         let was_relayed = relayed.is_ok();
         let cuts = relayed.unwrap_or_else(|_| vec![None; members.len()]);
         let pieces_of = async |(member, cut): (usize, Option<Cut>)| match (&holders[member], cut) {
-            (holder, Some(cut)) => pieces_in(holder, cut),
+            (holder, Some(cut)) => pieces_in(holder, &holder.runs, cut),
             (holder, None) => self.pieces_of(holder, was_relayed || holder.name == relay.name).await,
         };
         Ok(try_join_all(grid.members(row).zip(cuts).map(pieces_of)).await?.into_iter().flatten().collect())
     }
 
     async fn pieces_of(&self, holder: &'a Holder, has_been_silent: bool) -> io::Result<Vec<RunPiece<'a>>> {
-        let (job, partitions) = (&self.input.job, std::slice::from_ref(self.partition));
-        let direct = self.shuffle_store.cut(holder, job.id, partitions, self.enclosed_max);
-        let cut = match self
-            .shuffle_store
-            .detours
-            .hedge(job, holder, has_been_silent, direct)
-            .await
-            .map_err(io::Error::other)?
-        {
+        let (mut pieces, mut lacking) = (Vec::new(), Holder { runs: Vec::new(), addr: holder.addr.clone(), ..*holder });
+        for &run in &holder.runs {
+            match self.pushed.lines.get(&run).cloned() {
+                Some(ready) if ready.is_empty() => {}
+                Some(ready) => pieces.push(RunPiece { run, holder: None, ready, next: Bytes::new(), unread: 0..0 }),
+                None => lacking.runs.push(run),
+            }
+        }
+        if lacking.runs.is_empty() {
+            return Ok(pieces);
+        }
+        let partitions = std::slice::from_ref(self.partition);
+        let direct = self.shuffle_store.cut(&lacking, self.input.job.id, partitions, self.enclosed_max);
+        let cut = match self.hedge(holder, has_been_silent, direct).await.map_err(io::Error::other)? {
             Some(mut cuts) => cuts.remove(0),
-            None => self.job_runs.cut_saved(&holder.runs, self.partition).await.map_err(io::Error::other)?,
+            None => self.job_runs.cut_saved(&lacking.runs, self.partition).await.map_err(io::Error::other)?,
         };
-        pieces_in(holder, cut)
+        pieces.extend(pieces_in(holder, &lacking.runs, cut)?);
+        Ok(pieces)
+    }
+
+    /// Returns the answer of `direct`, or nothing if the holder's runs are now to be read from the filesystem.
+    async fn hedge<T>(
+        &self,
+        holder: &Holder,
+        has_been_silent: bool,
+        direct: impl Future<Output = Result<T, String>>,
+    ) -> Result<Option<T>, Starved> {
+        let is_saved = self.input.routes.all_saved || self.job_runs.gone_round.lock().contains(&holder.name);
+        let bytes = holder.runs.iter().fold(0, |sum: u64, run| sum.saturating_add(run.bytes));
+        let cost = if is_saved { Duration::ZERO } else { saving_time(bytes) };
+        let answer = self.shuffle_store.detours.hedge(&self.input.job, holder, has_been_silent, cost, direct).await?;
+        self.job_runs.gone_round.lock().extend(answer.is_none().then_some(holder.name));
+        Ok(answer)
     }
 }
 
-fn pieces_in(holder: &Holder, Cut { segments, mut enclosed }: Cut) -> io::Result<Vec<RunPiece<'_>>> {
+/// `runs` are those that the holder was asked for.
+fn pieces_in<'a>(holder: &'a Holder, runs: &[RunId], cut: Cut) -> io::Result<Vec<RunPiece<'a>>> {
+    let Cut { segments, mut enclosed } = cut;
     let mut pieces = Vec::with_capacity(segments.len());
     for segment in segments {
         let unknown = || Starved(format!("was given a run by {} that it had not asked for", holder.name));
-        let run = *holder.runs.get(segment.run as usize).ok_or_else(|| io::Error::other(unknown()))?;
+        let run = *runs.get(segment.run as usize).ok_or_else(|| io::Error::other(unknown()))?;
         let holder = (segment.source != SegmentSource::Filesystem).then_some(holder);
-        let mut piece = RunPiece { run, holder, ready: Bytes::new(), unread: segment.bytes };
+        let mut piece = RunPiece { run, holder, ready: Bytes::new(), next: Bytes::new(), unread: segment.bytes };
         if segment.source == SegmentSource::Enclosed {
-            piece.accept(enclosed.split_to(length(&piece.unread) as usize));
+            piece.ready = enclosed.split_to(length(&piece.unread) as usize);
+            piece.unread.start = piece.unread.end;
         }
         pieces.push(piece);
     }
@@ -203,16 +237,18 @@ struct RangeRequest<'a> {
 
 /// Reading the pieces.
 impl<'a> Sources<'a> {
-    /// Fetches from 1 to `read_bytes` for each piece that has run dry before its end.
-    async fn refill(&self, pieces: &mut [RunPiece<'a>], read_bytes: u64) -> io::Result<()> {
-        let requests = self.requests(pieces.iter().filter(|piece| piece.is_dry()), read_bytes);
-        let requests = Vec::from_iter(requests.into_iter().map(|request| self.run(request)));
+    /// Fetches from 1 to `read_bytes` for each piece that has room for more. Unless the whole partition `fits` in memory, pieces
+    /// must not share a buffer, since one that is merged late would keep all of it.
+    async fn refill(&self, pieces: &mut [RunPiece<'a>], read_bytes: u64, fits: bool) -> io::Result<()> {
+        let requests = self.requests(pieces.iter().filter(|piece| piece.has_room()), read_bytes);
+        let requests = Vec::from_iter(requests.into_iter().map(|request| self.run(request, fits)));
         let requests = stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE);
         let mut fetched = FxHashMap::from_iter(requests.try_concat().await?);
-        for piece in pieces.iter_mut().filter(|piece| piece.is_dry()) {
+        for piece in pieces.iter_mut().filter(|piece| piece.has_room()) {
             let short = || Error::corrupt(format!("the run of map {} is shorter than its index", piece.run.map));
             let next = fetched.remove(&piece.run.map).filter(|next| !next.is_empty());
-            piece.accept(next.ok_or_else(|| io::Error::other(short()))?);
+            piece.next = next.ok_or_else(|| io::Error::other(short()))?;
+            piece.unread.start += piece.next.len() as u64;
         }
         Ok(())
     }
@@ -243,9 +279,11 @@ impl<'a> Sources<'a> {
         requests
     }
 
-    async fn run(&self, RangeRequest { holder, ranges, .. }: RangeRequest<'_>) -> io::Result<Vec<(u32, Bytes)>> {
+    async fn run(&self, request: RangeRequest<'_>, may_share: bool) -> io::Result<Vec<(u32, Bytes)>> {
+        let RangeRequest { holder, ranges, .. } = request;
         let fetched = match self.read_held(holder, &ranges).await.map_err(io::Error::other)? {
-            Some(fetched) => fetched,
+            Some(fetched) if may_share || fetched.len() == 1 => fetched,
+            Some(fetched) => fetched.iter().map(|shared| Bytes::copy_from_slice(shared)).collect(),
             None => self.read_saved(&ranges).await.map_err(io::Error::other)?,
         };
         Ok(ranges.iter().map(|(run, _)| run.map).zip(fetched).collect())
@@ -260,7 +298,7 @@ impl<'a> Sources<'a> {
             return Ok(None);
         };
         let direct = self.shuffle_store.read(holder, self.input.job.id, ranges);
-        let fetched = self.shuffle_store.detours.hedge(&self.input.job, holder, false, direct).await?;
+        let fetched = self.hedge(holder, false, direct).await?;
         self.bypassed.lock().extend(fetched.is_none().then_some(holder.name));
         Ok(fetched)
     }
@@ -284,37 +322,32 @@ impl<'a> Sources<'a> {
 }
 
 impl RunPiece<'_> {
-    fn is_dry(&self) -> bool {
-        self.ready.is_empty() && !self.unread.is_empty()
-    }
-
-    fn accept(&mut self, bytes: Bytes) {
-        self.unread.start += bytes.len() as u64;
-        self.ready = bytes;
+    fn has_room(&self) -> bool {
+        self.next.is_empty() && !self.unread.is_empty()
     }
 }
 
 struct PieceReader<'a> {
     runtime: &'a Handle,
     sources: &'a Sources<'a>,
-    piece: RunPiece<'a>,
+    /// The pieces that are merged together, of which it reads the `nth`.
+    group: Rc<RefCell<Vec<RunPiece<'a>>>>,
+    nth: usize,
     read_bytes: u64,
+    /// Whether the whole partition fits in memory.
+    fits: bool,
 }
 
 impl Read for PieceReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.piece.is_dry() {
-            self.runtime.block_on(self.sources.refill(std::slice::from_mut(&mut self.piece), self.read_bytes))?;
+        let mut group = self.group.borrow_mut();
+        if group[self.nth].ready.is_empty() && group[self.nth].has_room() {
+            self.runtime.block_on(self.sources.refill(&mut group, self.read_bytes, self.fits))?;
         }
-        (&mut self.piece.ready).reader().read(buffer)
-    }
-}
-
-/// Stands for runs that could not be opened, and fails the merge.
-struct Unreadable(Option<io::Error>);
-
-impl Read for Unreadable {
-    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
-        Err(self.0.take().unwrap_or_else(|| io::ErrorKind::Other.into()))
+        let RunPiece { ready, next, .. } = &mut group[self.nth];
+        if ready.is_empty() {
+            *ready = std::mem::take(next);
+        }
+        ready.reader().read(buffer)
     }
 }

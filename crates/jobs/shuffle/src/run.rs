@@ -22,8 +22,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 const PAGE_BYTES: usize = 8 << 10;
 /// A piece this large wastes at most an eighth by keeping its first and last pages whole.
 const UNCOPIED_BYTES_MIN: usize = 16 * PAGE_BYTES;
-/// A larger run goes straight to the filesystem, since a local one is written whole before it is uploaded.
-const HELD_BYTES_MAX: u64 = 512 << 20;
+/// A larger run goes to a file, even if there is memory for it.
+const IN_MEMORY_BYTES_MAX: u64 = 512 << 20;
 /// Runs leave a tenth of the disk to tasks, or this much if that is less.
 const RESERVE_BYTES_MAX: u64 = 16 << 30;
 
@@ -39,6 +39,8 @@ pub(crate) struct RunStorage {
     reserve_bytes_max: u64,
     folder: PathBuf,
     files_made: AtomicU64,
+    /// The final size of the files that are being written, which the disk's free space does not show yet.
+    promised_bytes: AtomicU64,
 }
 
 /// One map's sorted output, on this worker. Dropping it frees its memory or removes its file, which may block.
@@ -65,18 +67,16 @@ impl RunStorage {
         _ = fs::remove_dir_all(&folder);
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         let [memory, index_memory] = [memory_bytes, index_bytes].map(|bytes| Arc::new(Semaphore::new(bytes)));
-        Ok(Self { memory, index_memory, reserve_bytes_max: RESERVE_BYTES_MAX, folder, files_made: AtomicU64::new(0) })
+        let (files_made, promised_bytes) = Default::default();
+        Ok(Self { memory, index_memory, reserve_bytes_max: RESERVE_BYTES_MAX, folder, files_made, promised_bytes })
     }
 
     /// Gives the sorter back if there is no room. It blocks.
     pub fn sort_into_run(&self, sorter: Sorter) -> pactfs_records::Result<Result<Run, Box<Sorter>>> {
         // The sorter may add a last newline.
         let bytes_max = sorter.bytes() + 1;
-        if bytes_max > HELD_BYTES_MAX {
-            return Ok(Err(Box::new(sorter)));
-        }
         let beside_index = ENTRY_BYTES + (bytes_max as usize).div_ceil(PAGE_BYTES) * size_of::<u32>();
-        let wanted = (beside_index + sorter.index_bytes_max()) as u32;
+        let wanted = u32::try_from(beside_index + sorter.index_bytes_max()).unwrap_or(u32::MAX);
         let Ok(mut index_budget) = self.index_memory.clone().try_acquire_many_owned(wanted) else {
             return Ok(Err(Box::new(sorter)));
         };
@@ -84,22 +84,32 @@ impl RunStorage {
             let needed = index_budget.split(beside_index + index.memory_bytes());
             Run { fingerprint, index, _index_budget: needed.unwrap_or(index_budget), place }
         };
-        if let Ok(budget) = self.memory.clone().try_acquire_many_owned(bytes_max as u32) {
+        if bytes_max <= IN_MEMORY_BYTES_MAX
+            && let Ok(budget) = self.memory.clone().try_acquire_many_owned(bytes_max as u32)
+        {
             let mut content = Vec::with_capacity(budget.num_permits());
             let index = sorter.finish(&mut content)?;
             let fingerprint = xxhash_rust::xxh3::xxh3_64(&content);
             let place = RunContent::Memory { content: content.into(), _budget: budget };
             return Ok(Ok(run(fingerprint, index, place)));
         }
-        if !self.disk_has_room(bytes_max) {
-            return Ok(Err(Box::new(sorter)));
-        }
+        let promised_bytes = self.promised_bytes.fetch_add(bytes_max, Ordering::Relaxed) + bytes_max;
+        let made = match self.disk_has_room(promised_bytes) {
+            true => self.write_file(sorter).map(|(fingerprint, index, file)| Ok(run(fingerprint, index, file))),
+            false => Ok(Err(Box::new(sorter))),
+        };
+        self.promised_bytes.fetch_sub(bytes_max, Ordering::Relaxed);
+        made
+    }
+
+    /// Returns the run's fingerprint first.
+    fn write_file(&self, sorter: Sorter) -> pactfs_records::Result<(u64, RunIndex, RunContent)> {
         let path = self.folder.join(self.files_made.fetch_add(1, Ordering::Relaxed).to_string());
         let file = File::create(&path).map_err(Error::Scratch)?;
         let made = RunFile { path, page_sums: Vec::new() };
         let mut writer = FileWriter { file, made, bytes: 0, fingerprint: Xxh3Default::new() };
         let index = sorter.finish(&mut writer)?;
-        Ok(Ok(run(writer.fingerprint.digest(), index, RunContent::File(writer.made))))
+        Ok((writer.fingerprint.digest(), index, RunContent::File(writer.made)))
     }
 
     fn disk_has_room(&self, bytes: u64) -> bool {

@@ -108,10 +108,10 @@ pub(crate) async fn commit_run(
             let recipe = |win: &Win| win.run.as_ref().map(|run| run.recipe);
             return Ok(recipe(&Win::from_note(&txn.read_note(record).await?)?) == recipe(win));
         }
-        let mut step = making_record(host, &txn, record, win, run).await?;
-        // Sealing takes this marker away, having chosen some attempt's run.
-        step.push(Op::Stat { path: job.id.mapping(), follow: false });
-        txn.commit_with(step).await.map(|()| true)
+        // Sealing takes this marker away, having chosen some attempt's run. Looking now may spare the upload.
+        txn.lstat(&job.id.mapping()).await?;
+        failpoint("saving-run").await;
+        txn.commit_with(making_record(host, &txn, record, win, run).await?).await.map(|()| true)
     };
     client.transact(commit).await
 }

@@ -16,7 +16,7 @@ use pactfs_host::{Host, Listener, Network, Task};
 use pactfs_job_api::job::{Job, JobId};
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{self, HeldRuns};
-use pactfs_job_api::runs::{Holder, Routes, RoutesId, RunId, Starved};
+use pactfs_job_api::runs::{Holder, PushPlan, Routes, RoutesId, RunId, Starved};
 use pactfs_job_api::win::Win;
 use pactfs_net::{Call, CallError, Channel, Reply, serve};
 use pactfs_records::{Partition, Sorter};
@@ -30,6 +30,7 @@ use tokio::sync::Semaphore;
 use crate::cut::{Cut, CutList, join, length};
 use crate::detour::Detours;
 use crate::job_runs::JobRuns;
+use crate::pushing::{Push, push_runs};
 use crate::relay::{SLICE_BYTES_MAX, SliceCache};
 use crate::run::{Run, RunStorage};
 
@@ -64,6 +65,8 @@ enum Request {
     Read(Vec<(RunId, Range<u64>)>),
     /// The answer's body is the job's routes.
     Routes(RoutesId),
+    /// Brings a cut of these runs for each partition, whose bytes are the request's body.
+    Push { runs: Arc<[RunId]>, partitions: Vec<Partition>, cuts: CutList },
 }
 
 /// Holds this worker's runs, serves them to reduces, and fetches other workers' runs.
@@ -74,6 +77,9 @@ pub struct ShuffleStore {
     storage: RunStorage,
     /// For the indexes of saved runs, of all jobs. It has a permit for each byte.
     cache_memory: Arc<Semaphore>,
+    /// The same for what other workers push here.
+    inbox_memory: Arc<Semaphore>,
+    inbox_bytes: u64,
     pub(super) detours: Detours,
     held_runs: Mutex<FxHashMap<JobId, Arc<JobRuns>>>,
     slices: SliceCache,
@@ -110,7 +116,20 @@ impl ShuffleStore {
             (host.clone(), network.clone(), RunStorage::clear(folder, memory_bytes, index_bytes)?);
         let cache_memory = Arc::new(Semaphore::new(index_bytes));
         let (detours, (held_runs, slices, channels)) = (Detours::new(&host, scheduler), Default::default());
-        Ok(Self { host, network, name, storage, cache_memory, detours, held_runs, slices, channels })
+        let (inbox_memory, inbox_bytes) = (Arc::new(Semaphore::new(memory_bytes)), memory_bytes as u64);
+        Ok(Self {
+            host,
+            network,
+            name,
+            storage,
+            cache_memory,
+            inbox_memory,
+            inbox_bytes,
+            detours,
+            held_runs,
+            slices,
+            channels,
+        })
     }
 
     /// Prepares to hold runs for a job that shuffles, or updates its record. `client` has the submitter's rights.
@@ -141,14 +160,39 @@ impl ShuffleStore {
 
     pub fn forget(&self, job: JobId) {
         self.slices.forget(job);
-        if let Some(job_runs) = self.held_runs.lock().remove(&job) {
+        let forgotten = self.held_runs.lock().remove(&job);
+        if let Some(job_runs) = forgotten {
+            job_runs.stop_pushing();
             drop(self.host.blocking(move || drop(job_runs)));
         }
     }
 
+    /// Begins to [push](crate::pushing) the job's runs, both those that it holds and those to come.
+    pub fn start_pushing(self: &Arc<Self>, job: JobId, plan: Arc<PushPlan>) {
+        let Ok(job_runs) = self.job_runs(job) else { return };
+        let (store, held) = (self.clone(), job_runs.clone());
+        let pushing = async move {
+            let mut homes = Vec::from_iter(plan.homes.iter().filter(|home| home.name != store.name));
+            let first = store.any_of(homes.len());
+            homes.rotate_left(first);
+            let send = |Push { home, runs, reduces, cuts }: Push| {
+                let ((cuts, body), partitions) = (Cut::pack(cuts.into_iter().map(Some)), &plan.partitions[reduces]);
+                let request = Request::Push { runs: runs.into(), partitions: partitions.to_vec(), cuts };
+                let (store, addr) = (store.clone(), home.addr.clone());
+                async move { store.detours.patiently(1, store.call_with_body(&addr, job, request, body)).await.is_ok() }
+            };
+            push_runs(&held, &plan, homes, store.inbox_bytes, send).await;
+        };
+        let _dropped_unlocked = job_runs.pusher.lock().replace(self.host.spawn(pushing));
+    }
+
     /// Saves runs on the scheduler's order, and tells it how that went.
-    pub async fn save_and_report(self: Arc<Self>, job: Arc<Job>, runs: Vec<RunId>) {
-        let saved = async { self.job_runs(job.id)?.save(&job, &runs).await }.await.map(|()| runs);
+    pub async fn save_and_report(self: Arc<Self>, job: Arc<Job>, runs: Vec<RunId>, are_sealed: bool) {
+        let saved = match self.job_runs(job.id) {
+            Ok(job_runs) if are_sealed => job_runs.save(&job, &runs).await.map(|()| runs),
+            Ok(job_runs) => job_runs.save_unsealed(&job, &runs).await,
+            Err(why) => Err(why),
+        };
         let report = protocol::Request::Saved { job: job.id, generation: job.generation, holder: self.name, saved };
         while !self.detours.report_saving(&report).await && self.job_runs(job.id).is_ok() {}
     }
@@ -186,25 +230,35 @@ impl ShuffleStore {
 impl ShuffleStore {
     pub fn serve(self: &Arc<Self>, listener: Box<dyn Listener>) -> Task {
         let shuffle_store = self.clone();
-        serve::<Shuffling, _, _>(&self.host, listener, move |Call { peer, request: (job, secret, request), .. }| {
-            let shuffle_store = shuffle_store.clone();
-            async move {
-                let answer = match peer.role {
-                    Role::Worker => shuffle_store.answer(job, secret, request).await,
-                    role => Err(format!("a {} may not call a worker", role.name())),
-                };
-                answer.map_or_else(|why| Reply::new(Err(why)), |(cuts, body)| Reply::with_body(Ok(cuts), body))
-            }
-        })
+        serve::<Shuffling, _, _>(
+            &self.host,
+            listener,
+            move |Call { peer, request: (job, secret, request), body, .. }| {
+                let shuffle_store = shuffle_store.clone();
+                async move {
+                    let answer = match peer.role {
+                        Role::Worker => shuffle_store.answer(job, secret, request, body).await,
+                        role => Err(format!("a {} may not call a worker", role.name())),
+                    };
+                    answer.map_or_else(|why| Reply::new(Err(why)), |(cuts, body)| Reply::with_body(Ok(cuts), body))
+                }
+            },
+        )
     }
 
-    async fn answer(&self, job: JobId, secret: JobSecret, request: Request) -> Result<(CutList, Bytes), String> {
+    async fn answer(
+        &self,
+        job: JobId,
+        secret: JobSecret,
+        request: Request,
+        body: Bytes,
+    ) -> Result<(CutList, Bytes), String> {
         if secret != self.job_runs(job)?.job().warrant().secret {
             return Err("only a worker that has been handed this job may read its runs".to_owned());
         }
         match request {
             Request::Cut { runs, partitions, enclosed_max } => {
-                let cuts = self.job_runs(job)?.cut(&runs, partitions, enclosed_max.min(FETCH_BYTES_MAX)).await?;
+                let cuts = self.cut_for_reduces(job, &runs, partitions, enclosed_max.min(FETCH_BYTES_MAX)).await?;
                 Ok(Cut::pack(cuts.into_iter().map(Some)))
             }
             Request::Relay { row, slice, nth, enclosed_max } => {
@@ -218,7 +272,23 @@ impl ShuffleStore {
                 let routes = self.job_runs(job)?.routes.lock().iter().flatten().find(|routes| routes.id == id).cloned();
                 Ok((Vec::new(), wire::encode(&routes.ok_or("it has not got them")?)))
             }
+            Request::Push { runs, partitions, cuts } => {
+                self.job_runs(job)?.inbox.accept(&self.inbox_memory, runs, partitions, (cuts, body))?;
+                Ok(Default::default())
+            }
         }
+    }
+
+    async fn cut_for_reduces(
+        &self,
+        job: JobId,
+        runs: &[RunId],
+        partitions: Vec<Partition>,
+        enclosed_max: u64,
+    ) -> Result<Vec<Cut>, String> {
+        let job_runs = self.job_runs(job)?;
+        job_runs.stop_pushing();
+        job_runs.cut(runs, partitions, enclosed_max).await
     }
 
     async fn relay(
@@ -250,7 +320,7 @@ impl ShuffleStore {
         enclosed_max: u64,
     ) -> Result<Vec<Cut>, String> {
         if holder.name == self.name {
-            return self.job_runs(job)?.cut(&holder.runs, partitions.to_vec(), enclosed_max).await;
+            return self.cut_for_reduces(job, &holder.runs, partitions.to_vec(), enclosed_max).await;
         }
         let request = Request::Cut { runs: holder.runs.clone(), partitions: partitions.to_vec(), enclosed_max };
         let (list, body) = self.call(&holder.addr, job, request).await?;
@@ -326,11 +396,21 @@ impl ShuffleStore {
     }
 
     async fn call(&self, addr: &str, job: JobId, request: Request) -> Result<(CutList, Bytes), String> {
+        self.call_with_body(addr, job, request, Bytes::new()).await
+    }
+
+    async fn call_with_body(
+        &self,
+        addr: &str,
+        job: JobId,
+        request: Request,
+        body: Bytes,
+    ) -> Result<(CutList, Bytes), String> {
         let request = (job, self.job_runs(job)?.job().warrant().secret, request);
         let (channel, asked) = (self.channel(addr), self.host.now());
-        let mut answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
+        let mut answer = channel.call_with_body(&request, body.clone(), CALL_TIME_MAX).await;
         if matches!(answer, Err(CallError::Closed)) {
-            answer = channel.call_with_body(&request, Bytes::new(), CALL_TIME_MAX).await;
+            answer = channel.call_with_body(&request, body, CALL_TIME_MAX).await;
         }
         let (response, body) = answer.map_err(|why| why.to_string())?;
         // A relay may have waited for a dead holder, which says nothing of how busy the others are.

@@ -86,12 +86,13 @@ impl WorkerConfig {
         self.shuffle_bytes_per_slot().max(SORT_BYTES_MIN)
     }
 
-    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk.
+    /// The memory for maps' runs that wait for their reduces. Further ones go to the disk. As much again holds what
+    /// other workers push here.
     pub(crate) fn run_memory_bytes(&self) -> usize {
         self.shuffle_bytes_per_slot().max(RUN_BYTES_PER_SLOT_MIN) * self.slots as usize
     }
 
-    /// Sorts and runs each get an eighth of the memory. `memory_bytes` may promise tasks more than the machine has.
+    /// Sorts, runs and pushes each get an eighth of the memory. `memory_bytes` may promise tasks more than the machine has.
     fn shuffle_bytes_per_slot(&self) -> usize {
         let eighth = self.memory_bytes.min(pactfs_host::memory_bytes()) / 8;
         (eighth / u64::from(self.slots.max(1))).min(SHUFFLE_BYTES_PER_SLOT_MAX) as usize

@@ -159,6 +159,7 @@ impl OrderDispatcher {
                 self.context.host.detach(fetching.clone().map(drop));
                 self.routes.insert(job, fetching);
             }
+            Order::Push(job, plan) => self.context.shuffle_store.start_pushing(job, plan),
             Order::Run(assignment) => {
                 let Some(job) = self.jobs.get(&assignment.attempt.job) else {
                     return tracing::error!(job = %assignment.attempt.job, "told to run a task of an unknown job");
@@ -182,9 +183,10 @@ impl OrderDispatcher {
                 self.context.shuffle_store.forget(job);
                 self.context.kept_lines.forget(job);
             }
-            Order::Save { job, runs } => {
+            Order::Save { job, runs, are_sealed } => {
                 if let Some(job) = self.jobs.get(&job) {
-                    self.context.host.detach(self.context.shuffle_store.clone().save_and_report(job.job.clone(), runs));
+                    let store = self.context.shuffle_store.clone();
+                    self.context.host.detach(store.save_and_report(job.job.clone(), runs, are_sealed));
                 }
             }
         }

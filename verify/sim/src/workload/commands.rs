@@ -14,7 +14,7 @@ use crate::jobs::{Execution, JobPlan, MAX_ATTEMPTS, Variety};
 use crate::world::World;
 
 const KEYS: u64 = 40;
-/// Past the time after which a map saves its run, and a reduce has all runs saved.
+/// Past the time after which a map's run is saved, and a reduce has all runs saved.
 const LONG: Duration = Duration::from_secs(32);
 
 pub fn script(world: &Arc<World>, host: &Host) -> Script {
@@ -82,6 +82,11 @@ fn print(dice: &Dice, plan: &JobPlan, input: &ScriptInput, number: usize) -> Byt
             };
             let (map, keys) =
                 (String::from_utf8_lossy(&input.stdin), Dice::new(u64::from(input.task) << 32 | version as u64));
+            if let Some(lines) = plan.bulk_lines {
+                let line =
+                    |_| format!("{:08}\t{:<90}\n", keys.below(100_000_000), format!("{} {version}", map.trim_end()));
+                return String::from_iter((0..lines).map(line)).into();
+            }
             let line = |_| format!("{:02}\t{} {version}\n", keys.within(1..=KEYS), map.trim_end());
             String::from_iter((0..keys.within(4..=12)).map(line)).into()
         }

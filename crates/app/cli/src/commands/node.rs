@@ -532,6 +532,7 @@ impl NodeBase {
             history: flags.job_history,
             resumable_for: flags.resumable_for,
             route_bytes_sent: pactfs_scheduler::ROUTE_BYTES_SENT,
+            push_bytes_min: pactfs_scheduler::PUSH_BYTES_MIN,
             checkpoint_gap: Duration::from_secs(3600),
             timeouts: self.config.timeouts.check()?.scheduling,
         };

@@ -6,7 +6,8 @@
 //! each member, and answers the slice's reduces. A reduce calls its slice's relays, one in each row, which form a column.
 //!
 //! That makes 41,000 requests, and a worker that runs its own column's reduces calls 42 others. The price is that each
-//! byte crosses the network twice, so a shuffle of large pieces goes straight from holders to reduces.
+//! byte crosses the network twice. So a shuffle has relays only if the requests and connections that they spare would cost
+//! more than sending its bytes again. That is when a reduce wants less than about 20 KiB of each holder.
 
 use std::ops::Range;
 
@@ -14,10 +15,12 @@ use serde::{Deserialize, Serialize};
 
 /// With this many holders or fewer, reduces call all of them directly.
 const DIRECT_HOLDERS_MAX: usize = 32;
-/// About what a relay asks of one holder at a time.
-const SLICE_BYTES_PER_HOLDER: u64 = 1 << 20;
-/// A relay that serves fewer spares too few requests to pay for its bytes.
-const SLICE_REDUCES_MIN: usize = 4;
+/// About what a relay asks of one holder at a time. A slice's first reduce waits for all of it, so with much larger slices
+/// the first wave of reduces would wait for the input of the later waves too.
+const SLICE_BYTES_PER_HOLDER: u64 = 256 << 10;
+/// A request costs about as much as sending this many bytes. A connection counts the same: a new one costs a few times that,
+/// but many are open already. journal/crossing-once.md has the measurements.
+const REQUEST_BYTES: u64 = 16 << 10;
 
 /// Holders are known here by their place in [`Routes::holders`](super::Routes::holders).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,14 +33,17 @@ pub struct Grid {
 
 impl Grid {
     /// Lays out a grid, or returns nothing if relays would not pay.
-    pub(super) fn for_shuffle(holders: usize, reduces: usize, bytes: u64) -> Option<Self> {
+    pub fn for_shuffle(holders: usize, reduces: usize, bytes: u64) -> Option<Self> {
         if holders <= DIRECT_HOLDERS_MAX {
             return None;
         }
         let rows = holders.isqrt();
         let slices = ((bytes / holders as u64 / SLICE_BYTES_PER_HOLDER) as usize).max(holders / rows);
-        let reduces_per_slice = reduces.div_ceil(slices);
-        (reduces_per_slice >= SLICE_REDUCES_MIN).then_some(Self { holders, rows, reduces, reduces_per_slice })
+        let (reduces_per_slice, callers) = (reduces.div_ceil(slices).max(1), reduces.min(holders));
+        let direct = reduces * holders + callers * holders;
+        let relayed = reduces * rows + reduces.div_ceil(reduces_per_slice) * holders + callers * 2 * rows;
+        let spared_bytes = direct.saturating_sub(relayed) as u64 * REQUEST_BYTES;
+        (reduces_per_slice > 1 && spared_bytes > bytes).then_some(Self { holders, rows, reduces, reduces_per_slice })
     }
 
     pub fn rows(self) -> Range<usize> {
@@ -78,7 +84,7 @@ mod tests {
     #[test]
     fn every_holder_is_in_one_row_and_each_relay_in_its_own() {
         for (holders, reduces) in [(33, 40), (128, 333), (484, 1400), (500, 10_000), (1000, 200)] {
-            let grid = Grid::for_shuffle(holders, reduces, 1 << 27).unwrap();
+            let grid = Grid::for_shuffle(holders, reduces, 1 << 20).unwrap();
             let mut members = Vec::from_iter(grid.rows().flat_map(|row| grid.members(row)));
             members.sort_unstable();
             assert!(members.into_iter().eq(0..holders));
@@ -103,5 +109,9 @@ mod tests {
         assert_eq!(Grid::for_shuffle(32, 1400, 1 << 20), None);
         assert_eq!(Grid::for_shuffle(484, 1400, 1 << 40), None);
         assert_eq!(Grid::for_shuffle(484, 10, 1 << 20), None);
+        for (holders, reduces) in [(54, 88), (181, 268), (500, 1000), (482, 3942), (1000, 10_000)] {
+            let with_pieces_of = |bytes: u64| Grid::for_shuffle(holders, reduces, (holders * reduces) as u64 * bytes);
+            assert!(with_pieces_of(8 << 10).is_some() && with_pieces_of(32 << 10).is_none(), "{holders} {reduces}");
+        }
     }
 }

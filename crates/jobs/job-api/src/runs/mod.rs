@@ -4,6 +4,7 @@
 //! run is *saved* if it is in the filesystem too, and *lost* if it is not saved and has no holder.
 
 mod grid;
+mod push_plan;
 mod routes;
 
 use std::fmt;
@@ -13,10 +14,26 @@ use pactfs_records::KeySample;
 use serde::{Deserialize, Serialize};
 
 pub use self::grid::Grid;
+pub use self::push_plan::{Home, PushPlan};
 pub use self::routes::{Holder, Routes, RoutesId, RunId};
 
-/// Work that took longer is protected by saving runs: a map's own, or all of them once the reduces have run this long.
-pub const UNSAVED_WORK_MAX: Duration = Duration::from_secs(30);
+/// Work that took less is never worth saving a run for.
+const UNSAVED_WORK: Duration = Duration::from_secs(30);
+/// Nor is work that took less than this many times as long as the saving would.
+const WORK_PER_SAVING_MIN: u32 = 4;
+/// What a busy worker can be expected to save in a second, beside all else that it sends.
+const SAVED_BYTES_PER_SECOND: f64 = 8e6;
+
+/// About how long a worker takes to save runs of this size.
+pub fn saving_time(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND)
+}
+
+/// Whether losing this much work would be dear, so that runs of this size on one worker are worth saving to protect it. The
+/// work is a map's own, or that of the reduces which have read the runs.
+pub fn is_worth_saving(work: Duration, bytes: u64) -> bool {
+    work >= UNSAVED_WORK.max(saving_time(bytes) * WORK_PER_SAVING_MIN)
+}
 
 /// Where a job's maps may leave their runs. A job that has fallen back saves them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

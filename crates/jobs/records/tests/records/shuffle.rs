@@ -41,6 +41,12 @@ fn shuffle(maps: &[Vec<u8>], partitioning: Partitioning, memory_bytes: usize, pi
             &run[range.start as usize..range.end as usize]
         });
         let trimmed_bytes: usize = located.clone().map(|lines| partition.trim(lines).len()).sum();
+        for ((run, index), lines) in runs.iter().zip(located.clone()) {
+            let read = |range: std::ops::Range<u64>| Ok(&run[range.start as usize..range.end as usize]);
+            let exact = read(index.locate_exactly(partition, read).unwrap()).unwrap();
+            assert!(exact[partition.trim(exact)] == lines[partition.trim(lines)]);
+            assert!(partition.trim(exact) == (0..exact.len()) || lines.len() > 4 << 20);
+        }
         let (mut input, mut from_trimmed) = (Vec::new(), Vec::new());
         let trimmed = located.clone().map(|lines| &lines[partition.trim(lines)]);
         merge(trimmed, partition, &budget(memory_bytes), &mut from_trimmed).unwrap();
@@ -239,4 +245,27 @@ fn a_combiner_may_print_anything_and_stop_early() {
     assert_eq!(combine("uniq -c | tr -d ' ' | sort -r"), "100000a\n200000b\n");
     assert_eq!(combine("head -n 1"), "a\n");
     assert_eq!(combine("cat").len(), 600_000);
+}
+
+/// The index was made for two parts, so its gaps are large.
+#[test]
+fn the_exact_bytes_of_a_range_are_found_with_a_few_small_reads() {
+    for (line_bytes, count, read_bytes_max) in [(100, 200_000, 400 << 10), (40_000, 500, 3 << 20)] {
+        let mut sorter = Sorter::new(Partitioning::Range { parts: 2 }, budget(64 << 20));
+        let line = |number: u64| format!("{number:08}\t{}\n", "x".repeat(line_bytes as usize - 10));
+        (0..count).for_each(|number| sorter.push(line(number).as_bytes()).unwrap());
+        let mut run = Vec::new();
+        let index = sorter.finish(&mut run).unwrap();
+        for (first, end) in [(0, 1), (7, 7), (count / 3, count / 3 + 5), (count / 7, count - 1), (count - 1, count)] {
+            let [from, until] = [first, end].map(|number| format!("{number:08}").into_bytes());
+            let read_bytes = std::cell::Cell::new(0);
+            let read = |range: std::ops::Range<u64>| {
+                read_bytes.set(read_bytes.get() + range.end - range.start);
+                Ok(&run[range.start as usize..range.end as usize])
+            };
+            let exact = index.locate_exactly(&Partition::Range { from, until: Some(until) }, read).unwrap();
+            assert!(exact == (first * line_bytes..end * line_bytes) || (first == end && exact.is_empty()));
+            assert!(read_bytes.get() <= read_bytes_max, "{read_bytes:?}");
+        }
+    }
 }

@@ -23,6 +23,7 @@ use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::{InputFiles, both};
 use crate::planning::provenance::{self, Manifest};
 use crate::planning::splits::{MapTask, SplitPlanner, hosts_of_datanodes, refuse_own_output};
+use crate::policy::pushing;
 use crate::progress::{DeferredAction, JobProgress};
 
 const WAIT_FOR_LINES_MAX: Duration = Duration::from_secs(2);
@@ -215,7 +216,16 @@ impl Active {
     /// It reads the maps' records, which are not in the job's reservation either.
     async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
         let _turn = self.budget.reserve(&job.user.name).await;
-        self.ledger.seal(job, wins).await
+        let pushed = self.read(|board| Some(board.jobs.get(&job.id)?.pushing.plan.as_ref()?.partitions.clone()));
+        self.ledger.seal(job, wins, pushed.as_ref()).await
+    }
+
+    /// Guesses a job's partitions from the wins of its first maps, and has its runs pushed.
+    pub async fn begin_pushing(self: Arc<Self>, job: Arc<Job>, wins: Vec<Arc<Win>>) {
+        let partitioning = job.spec.reduce.as_ref().expect("only then is a job pushed").partitioning();
+        if let Some(partitions) = self.host.blocking(move || pushing::guess_partitions(partitioning, &wins)).await {
+            self.step(|board| board.begin_pushing(&job, partitions.into()));
+        }
     }
 
     /// A job that is found finished at a takeover would otherwise end before workers could hand in its timeline. So would

@@ -160,6 +160,7 @@ impl Active {
             term_ended: term_guard.0.clone(),
         });
         active.step(|board| board.route_bytes_sent = config.route_bytes_sent);
+        active.step(|board| board.push_bytes_min = config.push_bytes_min);
         active.step(|board| drained.into_iter().for_each(|worker| board.set_drained(worker, true)));
         active.step(|board| queues.into_iter().for_each(|(name, queue)| board.shares.set_queue(&name, queue)));
         inherited.into_iter().for_each(|job| active.admit(job));
@@ -271,7 +272,11 @@ impl Active {
             };
             // Workers that are turned away are not lost; after an outage they enrol again with all their attempts.
             if self.is_in_touch() {
-                self.step(|board| board.tick(flowing));
+                let to_push = self.step(|board| {
+                    board.tick(flowing);
+                    board.take_jobs_to_push()
+                });
+                to_push.into_iter().for_each(|(job, wins)| self.spawn(|active| active.begin_pushing(job, wins)));
             }
         }
     }

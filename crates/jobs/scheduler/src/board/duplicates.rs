@@ -17,8 +17,6 @@ use crate::progress::queue::Next;
 
 /// More attempts than this are searched less often, so that the search costs the same on a cluster of any size.
 const ATTEMPTS_PER_TICK: usize = 4096;
-/// A worker that is so much slower than the others gets no duplicates in its slots.
-const SLOW_PACE_MIN: f64 = 1.5;
 
 impl Board {
     pub(super) fn duplicate_stragglers(&mut self) {
@@ -95,10 +93,7 @@ impl Board {
             let holds = |name: &NodeName| self.vacancies.of(*name).is_some_and(|vacancy| vacancy.holds(needs));
             let mut free =
                 self.vacancies.admitting(needs).take_while(|name| !has_first_attempts_waiting && holds(name));
-            let is_well = |name: NodeName| {
-                let health = &self.fleet.workers[&name].health;
-                health.sickness.is_none() && health.pace(self.now.instant) < SLOW_PACE_MIN
-            };
+            let is_well = |name: NodeName| !self.fleet.workers[&name].health.lags(self.now.instant);
             free.find(|&name| is_rivals(name) == beside_rival && is_well(name) && eligibility.allows(name))
         };
         if let Some(worker) = in_free_slot(false) {

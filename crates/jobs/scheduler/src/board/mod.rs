@@ -25,6 +25,7 @@
 //! | `script_batches` | what is to be committed about scripts, and what follows from that |
 //! | `log_tails` | the stderr of running attempts, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
+//! | `pushes` | shuffles that begin while their maps run |
 //! | `timelines` | the backup that workers keep of lines that are not saved yet |
 //! | `attempts`, with `live` | the bookkeeping of live attempts |
 
@@ -39,6 +40,7 @@ mod log_tails;
 mod placing;
 mod preempting;
 mod presence;
+mod pushes;
 mod queue_door;
 pub(crate) mod queue_passes;
 mod reservations;
@@ -92,8 +94,9 @@ pub(crate) struct Board {
     pub scripts: Scripts,
     pub shares: Shares,
     pub queue_door: QueueDoor,
-    /// See [`SchedulerConfig`](crate::SchedulerConfig).
+    /// For these two, see [`SchedulerConfig`](crate::SchedulerConfig).
     pub route_bytes_sent: usize,
+    pub push_bytes_min: u64,
     vacancies: Vacancies,
     reservations: WorkerReservations,
     /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
@@ -141,6 +144,7 @@ impl Board {
             shares: Shares::default(),
             queue_door: QueueDoor::default(),
             route_bytes_sent: crate::ROUTE_BYTES_SENT,
+            push_bytes_min: crate::PUSH_BYTES_MIN,
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
             changed_workers: Vec::new(),
@@ -178,6 +182,7 @@ impl Board {
         self.tick_scripts();
         self.review_confined_tasks();
         self.save_runs_at_risk();
+        self.send_push_plans();
 
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());
@@ -217,8 +222,8 @@ impl Board {
         self.job(id).verdict = former.verdict;
         // A run that can be had need not be made again, whatever became of the others.
         for (holder, map, win) in former.runs.copies() {
-            let location = self.worker(holder).location();
-            self.job(id).note_held_win(TaskId::map(map), win, holder, &location);
+            let addr = self.worker(holder).addr.clone();
+            self.job(id).note_held_win(TaskId::map(map), win, holder, &addr);
         }
         true
     }

@@ -144,11 +144,11 @@ impl Board {
             return None;
         };
         let in_crew = job.keeps_to_crew() && fit == CrewFit::Member;
-        let host = &self.fleet.workers[&roomiest].host;
-        let task = job.pick(next, host)?;
+        let place = self.fleet.workers[&roomiest].place(next.stage());
+        let task = job.pick(next, place)?;
         let mut worker = roomiest;
-        if !job.is_local(task, host) {
-            let near = job.hosts(task).iter().flat_map(|host| self.fleet.on_host(host));
+        if !job.is_local(task, place) {
+            let near = job.places(task).iter().flat_map(|place| self.fleet.at(place));
             let near = near.filter_map(|name| Some((self.vacancies.of(name).filter(|it| it.holds(needs))?, name)));
             let near = near.filter(|(_, name)| (!in_crew || members.contains(name)) && eligibility.allows(*name));
             worker = near.filter(|&(_, name)| is_light(name)).max().map_or(roomiest, |(_, name)| name);

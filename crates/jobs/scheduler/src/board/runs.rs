@@ -40,12 +40,21 @@ impl Board {
         let due =
             Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| job.is_due_to_save_all(now).then_some(id)));
         due.into_iter().for_each(|job| self.order_saving(job, None));
+        let dear = Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| Some((id, job.dear_runs_due(now)?))));
+        dear.into_iter().for_each(|(job, maps)| self.tell_holders_to_save(job, Some(&maps)));
     }
 
+    /// It does nothing before the seal, when no reduce needs them.
     pub(super) fn order_saving(&mut self, job: JobId, maps: Option<&[u32]>) {
-        let now = self.now.instant;
+        if self.jobs[&job].runs.is_sealed() {
+            self.tell_holders_to_save(job, maps);
+        }
+    }
+
+    fn tell_holders_to_save(&mut self, job: JobId, maps: Option<&[u32]>) {
+        let (now, are_sealed) = (self.now.instant, self.jobs[&job].runs.is_sealed());
         for (holder, runs) in self.job(job).runs.begin_saving(maps, now) {
-            self.worker(holder).order(Order::Save { job, runs });
+            self.worker(holder).order(Order::Save { job, runs, are_sealed });
         }
     }
 
@@ -101,8 +110,8 @@ impl Board {
             let turns = adopters.iter().cycle().skip(self.serial as usize % adopters.len());
             for (runs, &adopter) in orphans.chunks(ADOPTED_AT_ONCE).zip(turns) {
                 self.remind(adopter, id);
-                let location = self.worker(adopter).location();
-                runs.iter().for_each(|(map, win)| self.job(id).runs.note_copy(*map, win, adopter, &location));
+                let addr = self.worker(adopter).addr.clone();
+                runs.iter().for_each(|(map, win)| self.job(id).runs.note_copy(*map, win, adopter, &addr));
             }
         }
         self.job(id).runs.routes()
@@ -110,7 +119,7 @@ impl Board {
 
     /// Believes that `holder` has these runs, and returns their jobs.
     pub(super) fn credit(&mut self, holder: NodeName, held_runs: HeldRuns) -> Vec<JobId> {
-        let (location, mut concerned) = (self.worker(holder).location(), Vec::new());
+        let (addr, mut concerned) = (self.worker(holder).addr.clone(), Vec::new());
         for (id, runs) in held_runs {
             self.remind(holder, id);
             if !self.jobs.contains_key(&id) {
@@ -118,7 +127,7 @@ impl Board {
             }
             for (map, win) in runs.into_iter().map(|(map, win)| (TaskId::map(map), win)) {
                 if self.job(id).may_have(map) {
-                    self.job(id).note_held_win(map, &win, holder, &location);
+                    self.job(id).note_held_win(map, &win, holder, &addr);
                     self.stop_needless(id, map);
                 }
             }

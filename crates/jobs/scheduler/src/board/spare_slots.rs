@@ -69,7 +69,7 @@ impl Board {
             self.fleet.workers[name].can_stretch_to(eligibility.needs, eligibility.counted) && eligibility.allows(*name)
         };
         let worker = hosts.remove(hosts.iter().position(suits)?);
-        let task = job.pick(next, &self.fleet.workers[&worker].host)?;
+        let task = job.pick(next, self.fleet.workers[&worker].place(next.stage()))?;
         self.assign(id, task, worker, AttemptRole { duplicate: false, spare: true });
         self.update_indexes();
         Some(())

@@ -150,9 +150,9 @@ impl Board {
         self.close(id, fate, Some(ending));
         match &ending.verdict {
             AttemptVerdict::Committed(win) | AttemptVerdict::Recomputed(win) => {
-                let (location, progress) = (self.worker(worker).location(), self.job(job));
+                let (addr, progress) = (self.worker(worker).addr.clone(), self.job(job));
                 let was_lost = task.stage == Stage::Map && progress.runs.is_lost(task.index);
-                progress.note_held_win(task, win, worker, &location);
+                progress.note_held_win(task, win, worker, &addr);
                 if was_lost {
                     let is_recomputation = matches!(ending.verdict, AttemptVerdict::Recomputed(_));
                     self.change_job(job, |job| job.note_made_again(task.index, is_recomputation));

@@ -25,6 +25,8 @@ const SLOW_STREAK_NOTABLE: u32 = 2;
 /// With these, one odd task cannot make a worker seem twice as slow as the others.
 const LAG_WEIGHT: f64 = 0.25;
 const LATENESS_COUNTED_MAX: f64 = 4.0;
+const LAGGING_PACE_MIN: f64 = 1.5;
+pub(crate) const FAR_LAGGING_PACE_MIN: f64 = 2.0;
 
 /// Exponential back-off for a worker, during which it gets no tasks. Each rest doubles the next, and each commit halves
 /// it.
@@ -118,6 +120,16 @@ impl WorkerHealth {
     /// How many times as long as elsewhere an attempt is expected to take there.
     pub fn pace(&self, now: Instant) -> f64 {
         if now < self.lag.1 + MEMORY { 1.0 + self.lag.0 } else { 1.0 }
+    }
+
+    /// Whether it is so much slower than the others that a task had better run elsewhere.
+    pub fn lags(&self, now: Instant) -> bool {
+        self.sickness.is_some() || self.pace(now) >= LAGGING_PACE_MIN
+    }
+
+    /// Whether a task had better wait for a whole other task to end elsewhere, than start there now.
+    pub fn lags_far(&self, now: Instant) -> bool {
+        self.sickness.is_some() || self.pace(now) >= FAR_LAGGING_PACE_MIN
     }
 
     pub fn has_slow_streak(&self) -> bool {

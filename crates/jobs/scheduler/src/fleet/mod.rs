@@ -22,7 +22,7 @@ use pactfs_job_api::job::{AttemptId, Job, JobId};
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, HeldRuns, Order, SchedulerTimeouts};
 use pactfs_job_api::runs::Routes;
 use pactfs_job_api::scripts::ScriptUpdate;
-use pactfs_job_api::{Counted, Resources, WorkerSickness};
+use pactfs_job_api::{Counted, Resources, Stage, WorkerSickness};
 use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -30,7 +30,6 @@ use self::health::{SymptomCounts, WorkerHealth};
 use self::liveness::{Liveness, SilenceLimits};
 use self::outbox::Outbox;
 use self::vacancies::Vacancy;
-use crate::map_output_tracker::HolderLocation;
 
 /// What is left of `EnrolledWorker::recent_exits` after a tick.
 const EXITS_DECAY: f32 = 0.8;
@@ -42,8 +41,8 @@ pub(crate) struct Fleet {
     pub capacities: BTreeMap<NodeName, (Resources, Counted)>,
     /// The workers that an administrator has taken out of service, enrolled or not.
     pub drained: BTreeSet<NodeName>,
-    /// It may name workers that have gone.
-    by_host: FxHashMap<Arc<str>, Vec<NodeName>>,
+    /// By their machines and by their addresses. It may name workers that have gone.
+    by_place: FxHashMap<Arc<str>, Vec<NodeName>>,
     patience: SilenceLimits,
     /// The silence of a worker that has not enrolled in this term.
     unheard: Liveness,
@@ -99,8 +98,10 @@ impl Fleet {
     pub fn add(&mut self, mut worker: EnrolledWorker) {
         worker.is_drained = self.drained.contains(&worker.name());
         self.capacities.insert(worker.name(), (worker.capacity, worker.counted.clone()));
-        let neighbours = self.by_host.entry(worker.host.clone()).or_default();
-        neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
+        for place in [&worker.host, &worker.addr] {
+            let neighbours = self.by_place.entry(place.clone()).or_default();
+            neighbours.extend((!neighbours.contains(&worker.name())).then_some(worker.name()));
+        }
         self.workers.insert(worker.name(), worker);
     }
 
@@ -108,8 +109,9 @@ impl Fleet {
         self.workers.values().fold(Resources::default(), |total, worker| total + worker.capacity)
     }
 
-    pub fn on_host(&self, host: &str) -> impl Iterator<Item = NodeName> + use<'_> {
-        self.by_host.get(host).into_iter().flatten().copied()
+    /// The workers that have this [place](EnrolledWorker::place).
+    pub fn at(&self, place: &str) -> impl Iterator<Item = NodeName> + use<'_> {
+        self.by_place.get(place).into_iter().flatten().copied()
     }
 
     /// The workers that may be given more attempts than they have slots for.
@@ -236,8 +238,9 @@ impl EnrolledWorker {
         self.is_stopping || self.is_drained
     }
 
-    pub fn location(&self) -> HolderLocation {
-        HolderLocation { host: self.host.clone(), addr: self.addr.clone() }
+    /// What a task of this stage calls it, as a place that has its input. A map's input is on a machine, and a reduce's in a worker.
+    pub fn place(&self, stage: Stage) -> &str {
+        if stage == Stage::Reduce { &self.addr } else { &self.host }
     }
 
     /// What it can take on, given the reservation on it and the cluster's limit on each worker's open attempts.

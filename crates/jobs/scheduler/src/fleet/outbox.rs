@@ -81,6 +81,7 @@ impl Outbox {
             let had_room = bytes < BYTES_AT_ONCE;
             bytes += match order {
                 Order::Route(_, routes) => routes.about_bytes,
+                Order::Push(_, plan) => plan.about_bytes,
                 Order::Save { runs, .. } => size_of_val(&runs[..]),
                 Order::Run(Assignment { input: Input::Files(files), .. }) => {
                     files.iter().map(|it| it.0.as_str().len()).sum()

@@ -11,11 +11,13 @@ use pactfs_job_api::job::{self, Job, TaskId};
 use pactfs_job_api::reads::History;
 use pactfs_job_api::runs::{Generation, Shuffle};
 use pactfs_job_api::win::{Seal, Win};
+use pactfs_records::Partition;
 use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::{read_wins, require_none_missing};
 use super::{Ledger, absent_as_none, encode, note_in, read_note, stat};
+use crate::policy::pushing;
 
 const REVOCATIONS_AT_ONCE: usize = 1024;
 /// A seal up to this size is its file's note, which spares a job's first reduces the wait for a block.
@@ -23,8 +25,8 @@ const NOTE_SEAL_BYTES_MAX: usize = NOTE_BYTES_MAX / 4;
 
 impl Ledger {
     /// Fixes which attempt's run counts for each map: that of its record if it has one, or else that of `wins`. Returns the
-    /// seal that the job then has, if it still runs.
-    pub async fn seal(&self, job: &Job, wins: &[Arc<Win>]) -> Result<Option<Seal>> {
+    /// seal that the job then has, if it still runs. It keeps the partitions that have been `pushed`, if they are even enough.
+    pub async fn seal(&self, job: &Job, wins: &[Arc<Win>], pushed: Option<&Arc<[Partition]>>) -> Result<Option<Seal>> {
         let partitioning = job.spec.reduce.as_ref().expect("only then is a job sealed").partitioning();
         self.transact_patiently(&self.outside_reserve, |txn| async move {
             match self.look(&txn, [stat(job.id.mapping()), stat(job.id.seal())]).await? {
@@ -45,10 +47,14 @@ impl Ledger {
             }
             require_none_missing(missing)?;
             let may_roll_back = pactfs_net::formats::in_force() < pactfs_types::Format(8);
+            let pushed = pushed.cloned();
             let make = move || {
-                let mut seal = Seal::new(partitioning, &wins);
+                let mut seal = match pushed.filter(|pushed| pushing::suit_all(pushed, &wins)) {
+                    Some(partitions) => Seal::with_partitions(partitions, &wins),
+                    None => Seal::new(partitioning, &wins),
+                };
                 if may_roll_back {
-                    seal.partitions = seal.partitions.iter().map(pactfs_records::Partition::with_short_keys).collect();
+                    seal.partitions = seal.partitions.iter().map(Partition::with_short_keys).collect();
                 }
                 (seal.to_record(), seal)
             };

@@ -13,6 +13,7 @@
 pub(crate) mod congestion;
 pub(crate) mod crew;
 pub(crate) mod exclusions;
+pub(crate) mod pushing;
 pub(crate) mod retries;
 pub(crate) mod route_tree;
 pub(crate) mod shares;

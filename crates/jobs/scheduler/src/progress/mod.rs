@@ -50,6 +50,7 @@ use crate::planning::budget::TASKS_MAX;
 use crate::planning::splits::MapTask;
 use crate::policy::crew::Crew;
 use crate::policy::exclusions::Exclusions;
+use crate::policy::pushing::Pushing;
 use crate::policy::retries::RetryHistory;
 use crate::policy::route_tree::RouteTree;
 use crate::policy::stragglers::{StagePace, TaskSize};
@@ -97,6 +98,7 @@ pub(crate) struct JobProgress {
     pub reduces_need_runs_saved: bool,
     pub crew: Crew,
     pub route_tree: RouteTree,
+    pub pushing: Pushing,
     pub exclusions: Exclusions,
     /// When it last heard of a commit.
     pub last_commit: Option<Instant>,
@@ -129,8 +131,8 @@ pub(crate) struct JobProgress {
     pub maps: Arc<Vec<MapTask>>,
     /// The maps that it does without. Each has an empty win.
     pub skipped: Vec<u32>,
-    /// For each reduce, the machines of its relays, if the shuffle has any.
-    relay_hosts: Vec<Arc<[Arc<str>]>>,
+    /// For each reduce, the addresses of the workers that relay its input, or that it was pushed to.
+    reduce_places: Vec<Arc<[Arc<str>]>>,
     reducing_since: Option<Instant>,
     next_saving_sweep: Instant,
     queue: TaskQueue,
@@ -182,6 +184,7 @@ impl JobProgress {
             reduces_need_runs_saved: false,
             crew: Crew::default(),
             route_tree: RouteTree::default(),
+            pushing: Pushing::default(),
             exclusions: Exclusions::default(),
             last_commit: None,
             last_ending: now,
@@ -203,7 +206,7 @@ impl JobProgress {
             stages: Default::default(),
             maps: Arc::default(),
             skipped: Vec::new(),
-            relay_hosts: Vec::new(),
+            reduce_places: Vec::new(),
             reducing_since: None,
             next_saving_sweep: now,
             queue: TaskQueue::default(),
@@ -302,7 +305,7 @@ impl JobProgress {
     fn open(&mut self, stage: Stage) -> Option<DeferredAction> {
         self.phase = JobPhase::Running(stage);
         if stage == Stage::Reduce {
-            self.relay_hosts = self.runs.relay_hosts();
+            self.reduce_places = self.runs.places_of_reduces(self.pushing.plan.as_deref());
         }
         self.fill_queue(stage);
         self.advance()
@@ -372,14 +375,14 @@ impl JobProgress {
         }
     }
 
-    pub fn is_local(&self, task: TaskId, host: &str) -> bool {
-        self.hosts(task).iter().any(|near| **near == *host)
+    pub fn is_local(&self, task: TaskId, place: &str) -> bool {
+        self.places(task).iter().any(|near| **near == *place)
     }
 
-    /// The machines that hold or relay its input.
-    pub fn hosts(&self, task: TaskId) -> &[Arc<str>] {
+    /// The [places](crate::fleet::EnrolledWorker::place) that hold or relay its input.
+    pub fn places(&self, task: TaskId) -> &[Arc<str>] {
         match task.stage {
-            Stage::Reduce => self.relay_hosts.get(task.index as usize).map_or(&[], |hosts| hosts),
+            Stage::Reduce => self.reduce_places.get(task.index as usize).map_or(&[], |places| places),
             Stage::Setup | Stage::Map => self.map(task).map_or(&[], |map| &map.hosts),
         }
     }

@@ -16,8 +16,8 @@ pub(super) type LargestFirst = (Reverse<u64>, u32);
 #[derive(Default)]
 pub(super) struct TaskQueue {
     pub fresh: BTreeSet<LargestFirst>,
-    /// Those of `fresh` that have their input on each machine.
-    pub by_host: FxHashMap<Arc<str>, BTreeSet<LargestFirst>>,
+    /// Those of `fresh` that have their input at each [place](crate::fleet::EnrolledWorker::place).
+    pub by_place: FxHashMap<Arc<str>, BTreeSet<LargestFirst>>,
     /// By when each is due.
     pub retries: BTreeSet<(Instant, u32)>,
     /// Tasks whose only attempts are on suspect workers. They go last, since those may yet speak.

@@ -24,7 +24,7 @@ const LOOK_AHEAD_MAX: usize = 16;
 impl JobProgress {
     pub(super) fn fill_queue(&mut self, stage: Stage) {
         self.queue = TaskQueue::default();
-        let (mut fresh, mut by_host) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
+        let (mut fresh, mut by_place) = (Vec::new(), FxHashMap::<_, Vec<_>>::default());
         for id in (0..self.task_count(stage)).map(|index| TaskId { stage, index }) {
             if self.is_done(id) || !self.task(id).live.is_empty() {
                 continue;
@@ -32,15 +32,15 @@ impl JobProgress {
             let task = self.task(id);
             if task.history.is_empty() && task.history.memory_bytes == 0 && task.doubted.is_empty() {
                 fresh.push(self.place_in_line(id));
-                for host in self.hosts(id) {
-                    by_host.entry(host.clone()).or_default().push(self.place_in_line(id));
+                for at in self.places(id) {
+                    by_place.entry(at.clone()).or_default().push(self.place_in_line(id));
                 }
             } else {
                 self.queue_again(id);
             }
         }
         self.queue.fresh = BTreeSet::from_iter(fresh);
-        self.queue.by_host = by_host.into_iter().map(|(host, near)| (host, BTreeSet::from_iter(near))).collect();
+        self.queue.by_place = by_place.into_iter().map(|(at, near)| (at, BTreeSet::from_iter(near))).collect();
     }
 
     pub fn has_waiting_tasks(&self) -> bool {
@@ -87,13 +87,13 @@ impl JobProgress {
         })
     }
 
-    /// The task to run on `host`: one with its input there, unless that would put off a task of twice the size.
-    pub fn pick(&self, next: Next, host: &str) -> Option<TaskId> {
+    /// The task to run at `place`: one with its input there, unless that would put off a task of twice the size.
+    pub fn pick(&self, next: Next, place: &str) -> Option<TaskId> {
         match next {
             Next::Again(task) => Some(task),
             Next::Fresh(stage) => {
                 let largest = self.queue.fresh.first()?;
-                let near = self.queue.by_host.get(host).and_then(BTreeSet::first);
+                let near = self.queue.by_place.get(place).and_then(BTreeSet::first);
                 let (_, index) = *near.filter(|(bytes, _)| bytes.0 >= largest.0.0 / 2).unwrap_or(largest);
                 Some(TaskId { stage, index })
             }
@@ -134,9 +134,9 @@ impl JobProgress {
         }
         let (place, due) = (self.place_in_line(task), self.task(task).due);
         if self.queue.fresh.remove(&place) {
-            let mut by_host = std::mem::take(&mut self.queue.by_host);
-            self.hosts(task).iter().for_each(|host| _ = by_host.get_mut(host).expect("filled together").remove(&place));
-            self.queue.by_host = by_host;
+            let mut by_place = std::mem::take(&mut self.queue.by_place);
+            self.places(task).iter().for_each(|at| _ = by_place.get_mut(at).expect("filled together").remove(&place));
+            self.queue.by_place = by_place;
         }
         self.queue.retries.remove(&(due, task.index));
         self.queue.doubted.remove(&task.index);

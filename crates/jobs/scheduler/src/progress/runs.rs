@@ -2,19 +2,19 @@
 //! also decides when so much rests on the runs that all of them are to be saved. The [map output
 //! tracker](crate::map_output_tracker) knows which runs are lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::TaskId;
 use pactfs_job_api::protocol::RunPolicy;
-use pactfs_job_api::runs::{RunId, Saving, Shuffle, UNSAVED_WORK_MAX};
+use pactfs_job_api::runs::{RunId, Saving, Shuffle, is_worth_saving};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{AttemptOutcome, Stage};
 use pactfs_types::NodeName;
 
 use super::doubt::line_of;
 use super::{DeferredAction, JobPhase, JobProgress};
-use crate::map_output_tracker::HolderLocation;
 
 /// A job whose reduces have been held up this often by lost runs has all of its runs saved, so that it ends even if
 /// workers come and go without end.
@@ -30,9 +30,9 @@ impl JobProgress {
     }
 
     /// Takes a win from the worker that made it, which answers for its run if it has one.
-    pub fn note_held_win(&mut self, task: TaskId, win: &Win, holder: NodeName, location: &HolderLocation) {
+    pub fn note_held_win(&mut self, task: TaskId, win: &Win, holder: NodeName, addr: &Arc<str>) {
         if let Some(run) = win.run.as_ref().filter(|_| task.stage == Stage::Map) {
-            self.runs.note_copy(task.index, win, holder, location);
+            self.runs.note_copy(task.index, win, holder, addr);
             self.crew.note_run(holder, win.output_bytes);
             self.note_number(task, run.recipe.attempt);
         }
@@ -81,8 +81,9 @@ impl JobProgress {
 
     pub fn note_saved(&mut self, holder: NodeName, runs: &[RunId]) {
         // It may have been given up for lost while it was saving.
-        let found = Vec::from_iter(runs.iter().map(|run| run.map).filter(|&map| self.runs.is_lost(map)));
+        let mut found = Vec::from_iter(runs.iter().map(|run| run.map).filter(|&map| self.runs.is_lost(map)));
         self.runs.note_saved(holder, runs);
+        found.retain(|&map| !self.runs.is_lost(map));
         found.into_iter().for_each(|map| self.stop_waiting(TaskId::map(map)));
     }
 
@@ -108,11 +109,22 @@ impl JobProgress {
         if self.runs.saving(None) != Saving::UnderWay || !matches!(self.phase, JobPhase::Running(_)) {
             return false;
         }
+        let bytes_per_holder = self.counters.shuffle_bytes / self.runs.holders().len().max(1) as u64;
         let is_at_risk = self.reduces_need_runs_saved
             || self.job.shuffle == Shuffle::Filesystem
             || self.run_losses >= RUN_LOSSES_MAX
-            || now - *self.reducing_since.get_or_insert(now) >= UNSAVED_WORK_MAX;
-        let is_due = is_at_risk && now >= self.next_saving_sweep;
+            || is_worth_saving(now - *self.reducing_since.get_or_insert(now), bytes_per_holder);
+        is_at_risk && self.begin_saving_sweep(now)
+    }
+
+    /// The maps whose runs are now to be saved in the background, since they would be dear to make again.
+    pub fn dear_runs_due(&mut self, now: Instant) -> Option<Vec<u32>> {
+        let is_due = matches!(self.phase, JobPhase::Running(_)) && !self.runs.dear().is_empty();
+        (is_due && self.begin_saving_sweep(now)).then(|| self.runs.dear().iter().copied().collect())
+    }
+
+    fn begin_saving_sweep(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_saving_sweep;
         if is_due {
             self.next_saving_sweep = now + SAVING_SWEEP_GAP;
         }

@@ -227,7 +227,7 @@ impl World {
                 }
                 Order::Save { runs, .. } => worker.to_save.push((worker.generation, runs)),
                 Order::FetchRoutes { .. } => unreachable!("these routes are small"),
-                Order::Forget(_) | Order::Show { .. } | Order::Script(_) => {}
+                Order::Forget(_) | Order::Push(..) | Order::Show { .. } | Order::Script(_) => {}
             }
         }
     }

@@ -6,6 +6,7 @@ mod crews;
 mod interleavings;
 mod lost_runs;
 mod packing;
+mod pushing;
 mod queues;
 mod random;
 mod retries;
@@ -23,7 +24,7 @@ use pactfs_job_api::protocol::{
     Attempt, AttemptProgress, AttemptVerdict, Ending, Enrol, EnrolId, Enrolment, News, Order, RunPolicy,
     SchedulerTimeouts, Update,
 };
-use pactfs_job_api::runs::{Generation, Routes, Shuffle};
+use pactfs_job_api::runs::{Generation, PushPlan, Routes, Shuffle};
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
 use pactfs_job_api::{Counted, Resources, Rival, Stage};
@@ -52,6 +53,7 @@ struct Scenario {
     routes: Vec<Arc<Routes>>,
     /// The workers that others were told to fetch routes from.
     route_sources: Vec<Arc<str>>,
+    push_plans: Vec<Arc<PushPlan>>,
     forgotten: Vec<JobId>,
     /// Who was told to save which runs.
     savings: Vec<(String, Vec<u32>)>,
@@ -76,6 +78,7 @@ impl Scenario {
             recomputations: vec![],
             routes: vec![],
             route_sources: vec![],
+            push_plans: vec![],
             forgotten: vec![],
             savings: vec![],
         };
@@ -164,6 +167,7 @@ impl Scenario {
                     Order::Save { runs, .. } => {
                         self.savings.push((enrolment.worker.to_string(), runs.iter().map(|run| run.map).collect()))
                     }
+                    Order::Push(_, plan) => self.push_plans.push(plan),
                     Order::Learn(_) | Order::Show { .. } | Order::Script(_) => {}
                 }
             }

@@ -10,7 +10,7 @@ use pactfs_types::wire;
 use super::lost_runs::{JOB, held, printed, reducing};
 use super::*;
 
-fn shuffling(slots: &[u32], maps: u32, reduces: u32) -> Scenario {
+pub fn shuffling(slots: &[u32], maps: u32, reduces: u32) -> Scenario {
     let mut scenario = Scenario::new(slots);
     scenario.admit_stages(
         JOB,

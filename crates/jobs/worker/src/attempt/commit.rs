@@ -12,7 +12,7 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{Attempt, AttemptVerdict, Input};
 use pactfs_job_api::reads::TaskRows;
-use pactfs_job_api::runs::{Recipe, RunSummary, UNSAVED_WORK_MAX};
+use pactfs_job_api::runs::{Recipe, RunSummary};
 use pactfs_job_api::win::{Win, Winner};
 use pactfs_records::{RunIndex, Sorter};
 use pactfs_shuffle::{Run, StoredRun};
@@ -142,7 +142,6 @@ impl RunningAttempt {
             || matches!(win.rows, TaskRows::Filed(_))
             || self.assignment.run.save
             || self.context.draining.initialized()
-            || self.elapsed() > UNSAVED_WORK_MAX
             || wire::encode(&win.rows).len() > SEALED_READS_BYTES_MAX.min(share);
         let number = self.assignment.attempt.number;
         let (content, win, held): (Staged, _, _) = match self.sort_into_run(sorter).await? {

@@ -12,7 +12,7 @@
 //! | report the verdict | no | here |
 //!
 //! Beginning the transaction sends nothing, and members locate the input. So most attempts call the coordinator twice:
-//! for tickets, which come with the answer to the task's first step if it has any, and to commit. A short map that feeds
+//! for tickets, which come with the answer to the task's first step if it has any, and to commit. A map that feeds
 //! reduces and changes nothing does not call it at all.
 //!
 //! Dropping an attempt at any point kills its processes and aborts its transaction, unless the commit has been sent.

@@ -4,8 +4,10 @@
 //! until the maps have run, and a sampling pass would run user commands twice. So each map sorts its whole output and
 //! notes a key every so many bytes in its [`RunIndex`], which stays with the run. It reports a few of those keys as its
 //! [`KeySample`], and the split points are the quantiles of all maps' samples. A reduce's lines lie between the indexed
-//! key before its range and the one after it; [`Partition::trim`], or else the merge, drops the few lines outside.
+//! key before its range and the one after it. [`RunIndex::locate_exactly`], [`Partition::trim`], or else the merge,
+//! drops the lines outside.
 
+mod bisection;
 mod packed;
 mod sample;
 
@@ -43,7 +45,7 @@ pub enum Partitioning {
 }
 
 /// The keys of one reduce.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Partition {
     Hash {
         number: u32,
@@ -177,19 +179,21 @@ impl RunIndex {
 
     /// The bytes of the run to give to [`merge`](super::merge()) for `partition`. Often empty.
     pub fn locate(&self, partition: &Partition) -> Range<u64> {
-        let samples_below = |key: &[u8]| self.samples.partition_point(|sample| *sample.key < *key);
         match partition {
             &Partition::Hash { number } => self.start_of(number.into())..self.start_of(u64::from(number) + 1),
             Partition::Range { from, until } if until.as_ref() == Some(from) => 0..0,
             Partition::Range { from, until } => {
-                // A sample that may have been cut short, and with which `from` begins, may stand for a key that is not below it.
-                let is_surely_below = |key: &[u8]| key.len() < SHORT_KEY_BYTES || !from.starts_with(key);
-                let before = self.samples[..samples_below(from)].iter().rfind(|sample| is_surely_below(&sample.key));
-                let start = before.map_or(0, |sample| sample.line_offset);
-                let after = until.as_ref().and_then(|until| self.samples.get(samples_below(until)));
-                start..after.map_or(self.run_bytes(), |sample| sample.line_offset)
+                self.gap_around(from).start..until.as_ref().map_or(self.run_bytes(), |until| self.gap_around(until).end)
             }
         }
+    }
+
+    /// Whole lines, among which or at whose end the lines with at least this key begin.
+    fn gap_around(&self, key: &[u8]) -> Range<u64> {
+        let (below, rest) = self.samples.split_at(self.samples.partition_point(|sample| *sample.key < *key));
+        // A sample that may have been cut short, and with which `key` begins, may stand for a key that is not below it.
+        let before = below.iter().rfind(|sample| sample.key.len() < SHORT_KEY_BYTES || !key.starts_with(&sample.key));
+        before.map_or(0, |sample| sample.line_offset)..rest.first().map_or(self.run_bytes(), |after| after.line_offset)
     }
 }
 

@@ -78,6 +78,19 @@ impl Partitioning {
     }
 }
 
+impl Partition {
+    /// How many times the mean the largest of these partitions has, going by the samples. It is 1 for hash partitions.
+    pub fn imbalance<'a>(partitions: &[Self], samples: impl IntoIterator<Item = &'a KeySample>) -> f64 {
+        let mut bytes = vec![0.0; partitions.len()];
+        for (key, weight) in samples.into_iter().flat_map(KeySample::weighted_keys).take(ALL_KEYS_MAX) {
+            let is_below = |it: &Self| matches!(it, Self::Range { until: Some(until), .. } if **until <= *key);
+            bytes.get_mut(partitions.partition_point(is_below)).into_iter().for_each(|sum| *sum += weight as f64);
+        }
+        let (largest, total) = (bytes.iter().copied().fold(0.0, f64::max), bytes.iter().sum::<f64>());
+        if total > 0.0 { largest * bytes.len() as f64 / total } else { 1.0 }
+    }
+}
+
 /// `parts - 1` ascending keys that cut the runs' bytes evenly. A hot key repeats, leaving empty partitions.
 fn split_points<'a>(samples: impl IntoIterator<Item = &'a KeySample>, parts: u32) -> Vec<Vec<u8>> {
     // A submitter can forge a sample, so nothing is assumed of how many keys there are, or how long.
