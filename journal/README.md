@@ -98,6 +98,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |
 | [sealing](sealing.md) | How do maps count once without committing, and the scheduler do without maps times reduces? |
+| [crossing-once](crossing-once.md) | Why did a large sort send its bytes twice, and how does its shuffle begin while maps run? |
 | [relays](relays.md) | How few requests and connections can a wide shuffle need? |
 | [job-names](job-names.md) | Which job does a name stand for, and when is a published one stale? |
 | [waiting-for-own-blocks](waiting-for-own-blocks.md) | Why does a task not wait without limit for the holders of its uncommitted blocks? |
@@ -240,6 +241,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [identity-stages](identity-stages.md) | Must `cat` be a process, and what else could shorten the night? |
 | [patch-rows](patch-rows.md) | How do scattered writes cost the sequencer one row, and what does folding them cost afterwards? |
 | [one-stream](one-stream.md) | How does a task come to cost the scheduler one message each way, and an idle worker almost none? |
+| [start-and-tail](start-and-tail.md) | What held up the night's first tasks, its reduces and its last tasks, and may a task that waits lend its slot after all? |
 | [round-trips-of-a-job](round-trips-of-a-job.md) | Where did planning and publishing wait a round trip for each item? |
 | [empty-slots](empty-slots.md) | Why did slots stand empty, how do routes reach 500 workers, and when is a slow machine's task duplicated? |
 | [grouping-files](grouping-files.md) | How do many small files share one map? |

@@ -442,6 +442,8 @@ pub struct Assignment {
     pub input: Input,
     /// Whether an earlier attempt may have committed unheard, which is worth a look before running the command.
     pub maybe_won: bool,
+    /// Whether its stage's tasks are so brief that it may run in a slot which another attempt has lent.
+    pub may_borrow: bool,
     pub run: RunPolicy,
 }
 
@@ -496,6 +498,10 @@ pub enum AttemptProgress {
     /// It waited too long for a slot, and never ran.
     Returned,
     Ended(Arc<Ending>),
+    /// It runs, but mostly waits for the filesystem, and has lent its slot meanwhile.
+    Lending {
+        moved_bytes: u64,
+    },
 }
 
 impl AttemptProgress {

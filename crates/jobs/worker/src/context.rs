@@ -30,6 +30,7 @@ use crate::reporting::held_scripts::HeldScripts;
 use crate::reporting::kept_lines::KeptLines;
 use crate::reporting::log_tails::LogTails;
 use crate::script::Script;
+use crate::slots::Loans;
 use crate::supervisor::namespace::NamespacePlan;
 use crate::supervisor::pool::{Supervisor, SupervisorPool};
 use crate::work_directory::{JobFolder, WorkDirectory};
@@ -42,6 +43,7 @@ pub(crate) struct WorkerContext {
     pub name: pactfs_types::NodeName,
     pub host: Host,
     pub slots: Arc<Semaphore>,
+    pub loans: Loans,
     /// For attempts that store their `outputs`. Tasks that outrun the network would otherwise fill the scratch disk.
     pub uploads: Arc<Semaphore>,
     /// The memory and scratch folder of one sort or merge.

@@ -19,6 +19,7 @@
 //! | `reporting` | heartbeats, and what the scheduler has yet to hear |
 //! | `streams` | a command's stdin, stdout and stderr, and its timeout |
 //! | `outputs` | the files that a task leaves for its job's output |
+//! | `slots` | lending the slots of tasks that wait for the filesystem |
 //! | `placement` | whether a job's tasks see the site path |
 //! | `data` | the read-only folder that shows a job's snapshot |
 //! | `devices` | which of the worker's GPUs, or other counted resources, each task has |
@@ -52,6 +53,7 @@ mod reporting;
 mod restart;
 mod script;
 mod shell;
+mod slots;
 mod streams;
 #[expect(unsafe_code, reason = "it acts between fork and exec, and makes raw system calls on processes")]
 mod supervisor;
@@ -183,6 +185,7 @@ impl Worker {
             name: config.name,
             host: host.clone(),
             slots: Arc::new(Semaphore::new(config.slots as usize)),
+            loans: slots::Loans::new(),
             uploads: Arc::new(Semaphore::new(config.slots as usize)),
             budget: SortBudget { memory_bytes: config.sort_bytes(), scratch },
             devices: Arc::new(Devices {

@@ -3,11 +3,14 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join;
 use pactfs_client::Options;
+use pactfs_job_api::job::{TaskId, active_jobs};
 use pactfs_job_api::{JobState, JobStatus, Stage, Submission};
 use pactfs_types::Role;
+use pactfs_types::op::Detail;
 
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan, Variety};
@@ -131,15 +134,15 @@ fn a_long_maps_run_is_saved_in_the_background_and_outlives_its_worker() {
         let kill_once_saved = async {
             let Ok(Ok([holder, _])) = world.host.timeout(120 * SECOND, saving).await else { return None };
             let records = world.client(Role::Admin);
-            let jobs = records.list(&pactfs_job_api::job::active_jobs(), pactfs_types::op::Detail::Names).await.ok()?;
-            let wins = pactfs_job_api::job::active_jobs().join(&jobs.first()?.name).unwrap().join("work").unwrap();
-            let saved = records.list(&wins.join("won-0").unwrap(), pactfs_types::op::Detail::Names).await.ok()?;
+            let jobs = records.list(&active_jobs(), Detail::Names).await.ok()?;
+            let wins = active_jobs().join(&jobs.first()?.name).unwrap().join("work").unwrap();
+            let saved = records.list(&wins.join("won-0").unwrap(), Detail::Names).await.ok()?;
             match victim_role {
                 Role::Worker => world.machine(holder).kill(),
                 role => world.all(role).for_each(|machine| machine.kill()),
             }
             world.machines.iter().for_each(|machine| world.start(machine.name));
-            pactfs_job_api::job::TaskId::of_win(&saved.first()?.name)
+            TaskId::of_win(&saved.first()?.name)
         };
         if let (_, Some(saved)) = join(run_and_check(&world), kill_once_saved).await {
             SAVED.fetch_add(1, Relaxed);
@@ -148,4 +151,46 @@ fn a_long_maps_run_is_saved_in_the_background_and_outlives_its_worker() {
         }
     });
     assert!(SAVED.load(Relaxed) >= 4, "{SAVED:?}");
+}
+
+/// Commands and disks take next to no time, so the simulated clock counts round trips in a row. A query takes two, since the
+/// coordinator confirms its reign. Each figure is the least of several jobs, as some commands read a file.
+/// The first includes asking again for a name that is held, and the last the reduce's own commit.
+#[test]
+fn starting_sealing_and_publishing_a_job_take_few_round_trips_in_a_row() {
+    const ROUND_TRIP: Duration = Duration::from_millis(5);
+    let adjust = |knobs: &mut Knobs| {
+        one_job(knobs, 1, (1, 1), 8).reduce_habits.takes_ms_max = 8;
+        // A frame takes five eighths of this on average.
+        (knobs.calm.latency_micros, knobs.disk_micros) = (4000, 10);
+    };
+    play_adjusted(1, adjust, |world| async move {
+        let (client, jobs, plan) = (world.client(Role::User), world.job_client(), &world.knobs.jobs[0]);
+        client.mkdir(&plan.path("in").parent().unwrap()).await.unwrap();
+        client.mkdir(&plan.path("lists")).await.unwrap();
+        for path in [plan.path("in"), plan.path("lists/0")] {
+            client.put(&path, "0\n".into()).await.unwrap();
+        }
+        world.host.sleep(3 * SECOND).await;
+        let mut least = [f64::MAX; 3];
+        for run in 1..=8 {
+            let spec = plan.spec().replace("/in'", "/lists'").replace("/out'", &format!("/out{run}'"));
+            let job = Submission::parse(&spec, Path::new(".")).unwrap().again(true);
+            let began = async |stage| {
+                while executions(&world, stage) < run {
+                    world.host.sleep(ROUND_TRIP / 10).await;
+                }
+                world.host.now()
+            };
+            let submitted = world.host.now();
+            let (status, (map, reduce)) =
+                join(jobs.run(&job, |_| {}), join(began(Stage::Map), began(Stage::Reduce))).await;
+            assert_eq!(status.unwrap().state, JobState::Published);
+            for (least, took) in least.iter_mut().zip([map - submitted, reduce - map, world.host.now() - reduce]) {
+                *least = least.min(took.div_duration_f64(ROUND_TRIP));
+            }
+            world.host.sleep(SECOND).await;
+        }
+        assert!(least[0] < 21.0 && least[1] < 8.0 && least[2] < 15.0, "{least:?}");
+    });
 }

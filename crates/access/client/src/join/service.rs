@@ -51,6 +51,8 @@ struct ParticipantActivity {
     in_progress: usize,
     busy_since: Option<Instant>,
     last_answer: Option<Instant>,
+    /// For how long any request had been in progress, until the last answer.
+    waited: Duration,
     closed: bool,
 }
 
@@ -73,7 +75,9 @@ impl<'a> InProgress<'a> {
 impl Drop for InProgress<'_> {
     fn drop(&mut self) {
         let mut activity = self.0.lock();
-        (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(Instant::now()));
+        let (now, since) = (Instant::now(), activity.busy_since.max(activity.last_answer));
+        activity.waited += since.map_or(Duration::ZERO, |since| now - since);
+        (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(now));
     }
 }
 
@@ -102,6 +106,10 @@ impl JoinService {
     pub fn unanswered_since(&self) -> Option<Instant> {
         let activity = self.activity.lock();
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
+    }
+
+    pub fn waited(&self) -> Duration {
+        self.activity.lock().waited
     }
 
     /// Which snapshot had each name.

@@ -72,6 +72,11 @@ impl Sharing {
         self.service.unanswered_since()
     }
 
+    /// For how long in all some participant has waited for us, until the last answer.
+    pub fn waited(&self) -> Duration {
+        self.service.waited()
+    }
+
     /// The named snapshots that participants have read, or asked for. The transaction itself knows of none.
     pub fn snapshots_read(&self) -> Vec<ReadRow> {
         self.service.snapshots_read()

@@ -41,7 +41,7 @@ const BALLAST_BYTES: u64 = 32 << 20;
 const PORT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Each takes about 32 KiB at both ends.
-const WORKER_IDLE_CONNECTIONS: usize = 1024;
+const KEPT_IDLE_CONNECTIONS: usize = 1024;
 
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
@@ -537,6 +537,8 @@ impl NodeBase {
             timeouts: self.config.timeouts.check()?.scheduling,
         };
         tracing::info!(timeouts = ?config.timeouts);
+        // Planning reads the start of each large input file, and would otherwise shake hands with its datanode first.
+        pactfs_net::keep_idle_connections(KEPT_IDLE_CONNECTIONS);
         // It tells a revoked user why, and does not just hang up.
         let listener = listen(&*self.tls, &self.listen_addr)?;
         let listener = self.revocations.guard_listener(listener, self.tls.identity(), Role::serves);
@@ -570,7 +572,7 @@ impl NodeBase {
         config.machine_folders.clone_from(&flags.machine_folders);
         config.slurm_commands = &pactfs_slurm::COMMANDS;
         (config.owns_cgroup, config.restart_grace) = (flags.own_cgroup, flags.restart_grace);
-        pactfs_net::keep_idle_connections(WORKER_IDLE_CONNECTIONS);
+        pactfs_net::keep_idle_connections(KEPT_IDLE_CONNECTIONS);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());
         let heartbeats =

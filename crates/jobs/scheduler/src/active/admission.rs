@@ -29,7 +29,7 @@ use crate::clock::TICK;
 use crate::ledger::name_record::{NameRecord, Remains};
 use crate::ledger::publication::{self, Inherited};
 use crate::ledger::registry::JobContents;
-use crate::planning::inputs::{Gathering, InputError};
+use crate::planning::inputs::{Gathering, InputError, InputFiles};
 use crate::planning::provenance::{self, compare_inputs};
 use crate::progress::JobProgress;
 
@@ -39,6 +39,8 @@ const JOBS_MAX: usize = 20_000;
 /// They are in the job's record, which is a note.
 const ACCEPTED_BYTES_MAX: usize = 8 << 10;
 const ACCEPTED_LISTED_MAX: usize = 16;
+/// The files that a job's check has found are kept for its planning, outside the budget, if their paths are no longer than this in all.
+const EXPECTED_PATHS_BYTES_MAX: usize = 64 << 10;
 /// With ever longer gaps, they take half a minute.
 const SETTLING_LOOKS_MAX: u64 = 250;
 /// A scheduler that has just started may not have heard yet which format is in force.
@@ -60,6 +62,8 @@ struct Checked {
     inherited: Inherited,
     /// Names the files that its input leaves out.
     left_out: Option<String>,
+    /// Its files, unless they are too many to keep until it is planned, or have not been looked for.
+    inputs: Option<InputFiles>,
     pass: QueuePass,
 }
 
@@ -141,7 +145,7 @@ impl Active {
                 check_meant(holder, it.holder)?;
             }
             let holder_id = holder.as_ref().map(NameRecord::holder);
-            let Checked { predecessors, awaited, inherited, left_out, pass: _pass } =
+            let Checked { predecessors, awaited, inherited, left_out, inputs, pass: _pass } =
                 match self.check(&submitter, &spec, &lines).await {
                     Ok(checked) => checked,
                     // The same job, submitted at the same moment, may have published the output that is in the way.
@@ -161,7 +165,7 @@ impl Active {
             let contents = JobContents { bundle: bundle.clone(), inherited, run_folder: it.run_folder.clone() };
             let _place = self.take_place(&user.name)?;
             if let Some(job) = self.ledger.create(&job, &named, holder_id, &contents).await? {
-                self.admit(job);
+                self.admit_expecting(job, inputs);
                 return Ok(JobStatus { warning: left_out, ..self.newest_status(&named) });
             }
         }
@@ -413,7 +417,11 @@ impl Active {
             return Err(blame(lines.input[input])(error));
         }
         let inherited = inherited.map_err(blame(lines.output))?;
-        Ok(Checked { predecessors, awaited, inherited, left_out: gathering.finish().1, pass })
+        let (inputs, left_out) = gathering.finish();
+        let is_kept = awaited.is_empty()
+            && !room.was_turned_down()
+            && inputs.keys().map(|path| path.as_str().len()).sum::<usize>() <= EXPECTED_PATHS_BYTES_MAX;
+        Ok(Checked { predecessors, awaited, inherited, left_out, inputs: is_kept.then_some(inputs), pass })
     }
 
     /// Counts a job against the limits until it is on the board, so that those which arrive together cannot all pass.

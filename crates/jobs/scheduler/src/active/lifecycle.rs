@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::{InputRules, Job, JobId, TaskId};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_job_api::{AttemptReport, JobState, JobStatus, restore};
 use pactfs_types::op::Detail;
 use pactfs_types::{Error, Result};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, SetOnce};
 
 use super::{Active, Planned, now};
 use crate::board::Board;
@@ -22,7 +23,7 @@ use crate::ledger::{await_room, persist};
 use crate::planning::budget::TaskReservation;
 use crate::planning::inputs::{InputFiles, both};
 use crate::planning::provenance::{self, Manifest};
-use crate::planning::splits::{MapTask, SplitPlanner, hosts_of_datanodes, refuse_own_output};
+use crate::planning::splits::{JobPlan, MapTask, SplitPlanner};
 use crate::policy::pushing;
 use crate::progress::{DeferredAction, JobProgress};
 
@@ -34,10 +35,15 @@ const FOLDERS_NAMED_MAX: usize = 5;
 impl Active {
     /// Puts a job on the board, and starts to plan it.
     pub fn admit(self: &Arc<Self>, job: Job) {
+        self.admit_expecting(job, None);
+    }
+
+    /// The same, for a job whose input was found to have these files just before it was pinned.
+    pub fn admit_expecting(self: &Arc<Self>, job: Job, expected: Option<InputFiles>) {
         let job = Arc::new(job);
         self.step(|board| board.admit(job.clone()));
         let has_past = job.id.0 != self.ledger.term || job.resumed_after.is_some();
-        self.start_preparing(job, has_past);
+        self.start_preparing(job, has_past, expected);
     }
 
     /// Gives nothing if the job ends first.
@@ -50,7 +56,7 @@ impl Active {
         }
     }
 
-    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, has_past: bool) {
+    fn start_preparing(self: &Arc<Self>, job: Arc<Job>, has_past: bool, expected: Option<InputFiles>) {
         self.spawn(|active| async move {
             let prepared = async {
                 let ending = async || if has_past { active.ledger.marked_ending(&job).await } else { Ok(None) };
@@ -64,7 +70,9 @@ impl Active {
                     return active.retire(&job, JobState::Failed, Some(why.to_owned())).await;
                 }
                 let Some(job) = active.await_predecessors(job.clone()).await? else { return Ok(()) };
-                await_room(&active.host, || persist(&active.host, || active.prepare(&job, has_past))).await
+                let expected = Mutex::new(expected);
+                let prepare = || active.prepare(&job, has_past, expected.lock().take());
+                await_room(&active.host, || persist(&active.host, prepare)).await
             };
             if let Err(error) = prepared.await {
                 let verb = if job.resumed_after.is_some() && job.awaited.is_empty() { "resume" } else { "plan" };
@@ -73,10 +81,10 @@ impl Active {
         });
     }
 
-    async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool) -> Result<()> {
+    async fn prepare(self: &Arc<Self>, job: &Job, has_past: bool, expected: Option<InputFiles>) -> Result<()> {
         self.planned.lock().remove(&job.id);
         self.ledger.vouch_for(job).await?;
-        let Some((inputs, maps, room)) = self.plan(job, has_past).await? else { return Ok(()) };
+        let Some((inputs, maps, room)) = self.plan(job, has_past, expected).await? else { return Ok(()) };
         let (mut wins, mut seal, mut timeline) = (Vec::new(), None, Vec::new());
         // A job's past is not in its reservation, so only a few of one user's are in memory at once.
         let _turn = if has_past { Some(self.budget.reserve(&job.user.name).await) } else { None };
@@ -121,32 +129,39 @@ impl Active {
         self: &Arc<Self>,
         job: &Job,
         has_past: bool,
+        mut expected: Option<InputFiles>,
     ) -> Result<Option<(InputFiles, Vec<MapTask>, TaskReservation)>> {
         let submitter = &self.submitter(&job.submitter());
         loop {
             let mut room = self.budget.reserve(&job.user.name).await;
-            let pinned = submitter.at(&job.pin);
             // A new job that cannot store the current rules runs only if they make no difference to it.
             let must_suit_both = job.rules == InputRules::FirstRelease && !has_past;
             let rules = if must_suit_both { InputRules::Current } else { job.rules };
             let mut planner = SplitPlanner {
                 host: &self.host,
-                files: pinned.clone(),
+                files: submitter.at(&job.pin),
                 spec: &job.spec,
                 rules,
                 must_suit_both,
                 room: &mut room,
             };
-            let planned = async {
-                let ((inputs, left_out), hosts) =
-                    tokio::try_join!(planner.find_inputs(), hosts_of_datanodes(submitter, &job.spec))?;
-                self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.left_out = left_out));
-                let (checked, maps) =
-                    tokio::join!(refuse_own_output(&pinned, &job.spec, &inputs), planner.cut(&inputs));
-                let mut maps = checked.and(maps)?;
-                planner.find_hosts(&mut maps, &hosts).await.map(|()| (inputs, maps))
+            let note_left_out =
+                |left_out| self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.left_out = left_out));
+            let planned = if let Some(expected) = expected.take() {
+                let Some(JobPlan { inputs, left_out, maps }) = planner.plan_as_expected(submitter, expected).await
+                else {
+                    continue;
+                };
+                note_left_out(left_out);
+                Ok((inputs, maps))
+            } else {
+                let planning = async {
+                    let (inputs, left_out) = planner.find_inputs().await?;
+                    note_left_out(left_out);
+                    planner.plan_maps(submitter, &inputs).await.map(|maps| (inputs, maps))
+                };
+                planning.await
             };
-            let planned = planned.await;
             room.end_planning();
             let lacks_room = room.was_turned_down();
             self.step(|board| board.jobs.get_mut(&job.id).map(|job| job.lacks_room = lacks_room));
@@ -188,6 +203,7 @@ impl Active {
 
     /// Carries out work that the board has deferred, and retires the job if that ends it.
     pub async fn do_action(self: Arc<Self>, job: Arc<Job>, action: DeferredAction) {
+        let earlier_removals = OnceCell::new();
         let (state, error) = match action {
             DeferredAction::Seal(wins) => match await_room(&self.host, || self.seal(&job, &wins)).await {
                 Ok(Some(seal)) => return self.step(|board| board.change_job(job.id, |job| job.install_seal(seal))),
@@ -199,16 +215,22 @@ impl Active {
                 Err(error) => (JobState::Failed, Some(format!("cannot make good the output of map {map}: {error}"))),
             },
             DeferredAction::Fail(why) => (JobState::Failed, Some(why)),
-            DeferredAction::Publish => match self.complete_timeline(&job).then(|()| self.publish(&job)).await {
-                Ok(state) => (state, None),
-                Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
-            },
+            DeferredAction::Publish => {
+                let publishing = async {
+                    self.complete_timeline(&job).await;
+                    self.publish(&job).await
+                };
+                match tokio::join!(publishing, earlier_removals.get_or_init(|| self.warn_of_earlier_removals(&job))).0 {
+                    Ok(state) => (state, None),
+                    Err(error) => (JobState::Failed, Some(format!("cannot publish: {error}"))),
+                }
+            }
         };
         if state == JobState::Failed && job.spec.keep_going {
             // Without it, resuming works the record out later, and has no snapshot to hide the job's own changes by.
             _ = persist(&self.host, || self.store_reads(&job, false)).await;
         }
-        if let Err(error) = self.retire(&job, state, error).await {
+        if let Err(error) = self.retire_knowing(&job, state, error, &earlier_removals).await {
             tracing::error!(job = job.spec.name, %error, "cannot retire a job");
         }
     }
@@ -273,11 +295,19 @@ impl Active {
             persist(&self.host, || self.check_no_own_change_shown(job)).await?;
         }
         let check_links = || persist(&self.host, || check_no_link_dangles(&submitter, job));
-        await_room(&self.host, check_links).await?;
-        // Without it, nobody can join the job later. That is no reason to fail it.
-        _ = persist(&self.host, || self.store_reads(job, true)).await;
+        // Without the reads, nobody can join the job later. That is no reason to fail it.
+        let store_reads = persist(&self.host, || self.store_reads(job, true));
+        // The transaction reads all that it needs meanwhile, and only its commit waits for those two.
+        let prepared = SetOnce::new();
+        let prepare = async {
+            tokio::join!(await_room(&self.host, check_links), store_reads).0?;
+            _ = prepared.set(());
+            Ok(())
+        };
         // All of its work would be thrown away. If it is cancelled meanwhile, the next try finds that out.
-        await_room(&self.host, || self.ledger.publish(&submitter, job, maps, inputs, read_data)).await
+        let publish =
+            await_room(&self.host, || self.ledger.publish(&submitter, job, maps, (inputs, read_data), &prepared));
+        tokio::try_join!(prepare, publish).map(|((), state)| state)
     }
 
     /// The commonest mistake in a first job is to write results to the working folder, which is thrown away.
@@ -311,13 +341,24 @@ impl Active {
         if let Some(job) = self.ledger.fall_back(job, map).await?.map(Arc::new)
             && self.step(|board| board.readmit(job.clone()))
         {
-            self.start_preparing(job, true);
+            self.start_preparing(job, true, None);
         }
         Ok(())
     }
 
     /// Ends a job in `state`, unless it has ended otherwise, and tells those who wait for it.
     pub async fn retire(self: &Arc<Self>, job: &Job, state: JobState, error: Option<String>) -> Result<()> {
+        self.retire_knowing(job, state, error, &OnceCell::new()).await
+    }
+
+    /// The same, with the [warning of earlier removals](Self::warn_of_earlier_removals) if that has been worked out already.
+    async fn retire_knowing(
+        self: &Arc<Self>,
+        job: &Job,
+        state: JobState,
+        error: Option<String>,
+        earlier_removals: &OnceCell<Option<String>>,
+    ) -> Result<()> {
         // Two may retire it at once, and it may have been resumed by the time that the second has done.
         let is_on = |board: &Board| board.jobs.get(&job.id).is_some_and(|now| now.job.is_same_round(job));
         let halt = |board: &mut Board| {
@@ -329,7 +370,8 @@ impl Active {
             JobStatus { state, error, ended_ms: Some(now(&self.host).wall_ms), queued_for: None, wait: None, ..status };
         let warning = if state == JobState::Published { self.warn_of_lost_files(job).await } else { None };
         let warning = both(warning, status.warning.clone());
-        let status = JobStatus { warning: both(warning, self.warn_of_earlier_removals(job).await), ..status };
+        let earlier_removals = earlier_removals.get_or_init(|| self.warn_of_earlier_removals(job)).await.clone();
+        let status = JobStatus { warning: both(warning, earlier_removals), ..status };
         let announce = |board: &Board, status: JobStatus| board.jobs.get(&job.id)?.verdict.send_replace(Some(status));
         if state == JobState::Published {
             // That is durable already, and the rest is tidying up.

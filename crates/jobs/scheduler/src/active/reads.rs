@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use pactfs_client::{Client, EarlierRound};
 use pactfs_job_api::Stage;
 use pactfs_job_api::job::{Job, TaskId};
@@ -60,23 +61,27 @@ impl Active {
     }
 
     /// The count of its maps, unless there is no need to know what the job has read.
-    async fn maps_if_it_has_read(self: &Arc<Self>, job: &Job) -> Result<Option<u32>> {
+    fn maps_if_it_has_read(&self, job: &Job) -> Option<u32> {
         let maps = |job: &JobProgress| job.has_read_data.then(|| job.tasks_done_of(Stage::Map).1);
-        let Some(maps) = self.read(|board| maps(board.jobs.get(&job.id)?)) else { return Ok(None) };
-        // The scheduler before this one may have published it.
-        Ok(self.ledger.marked_ending(job).await?.is_none().then_some(maps))
+        self.read(|board| maps(board.jobs.get(&job.id)?))
     }
 
     /// Records what the job's tasks have seen, while what they have removed is still kept.
     pub(super) async fn store_reads(self: &Arc<Self>, job: &Job, is_publishing: bool) -> Result<()> {
-        let Some(maps) = self.maps_if_it_has_read(job).await? else { return Ok(()) };
+        let Some(maps) = self.maps_if_it_has_read(job) else { return Ok(()) };
         // As with a job's past, only a few of one user's are in memory at once.
         let _turn = self.budget.reserve(&job.user.name).await;
         // An older format cannot hold what "up to date" needs. Release 0.7.0 takes this record for incomplete too.
-        if is_publishing && formats::in_force() < Format(8) {
-            return self.ledger.store(job, &job.name().reads(), &Settled::partial()).await;
+        let is_partial = is_publishing && formats::in_force() < Format(8);
+        let rows = OptionFuture::from((!is_partial).then(|| self.rows_of(job, maps)));
+        // The scheduler before this one may have published it.
+        let (ending, rows) = tokio::join!(self.ledger.marked_ending(job), rows);
+        if ending?.is_some() {
+            return Ok(());
         }
-        let (finished, mut rows) = self.rows_of(job, maps).await?;
+        let Some((finished, mut rows)) = rows.transpose()? else {
+            return self.ledger.store(job, &job.name().reads(), &Settled::partial()).await;
+        };
         let output = is_publishing.then_some(&job.spec.output);
         let ending = Ending { output, pinned_at: job.pinned_at.unwrap_or_default(), accepted: &[] };
         let submitter = self.submitter(&job.submitter());
@@ -107,7 +112,10 @@ impl Active {
 
     /// For a job that release 0.1.0 resumed, whose workers showed tasks their job's own changes.
     pub(super) async fn check_no_own_change_shown(self: &Arc<Self>, job: &Job) -> Result<()> {
-        let Some(maps) = self.maps_if_it_has_read(job).await? else { return Ok(()) };
+        let Some(maps) = self.maps_if_it_has_read(job) else { return Ok(()) };
+        if self.ledger.marked_ending(job).await?.is_some() {
+            return Ok(());
+        }
         let _turn = self.budget.reserve(&job.user.name).await;
         match self.rows_of(job, maps).await?.1.own_change_shown() {
             Some(path) => Err(Error::invalid(format!("{}; submit it with --again", changed_itself(path)))),

@@ -47,6 +47,7 @@ impl Board {
             crowds_coordinator: false,
             asleep_since: None,
             needs_slot: true,
+            is_lending: false,
             told_to_stop: false,
             is_recalled: false,
             doubted: false,
@@ -61,7 +62,17 @@ impl Board {
         self.live.insert(attempt.id, live);
     }
 
+    pub(super) fn set_lending(&mut self, id: AttemptId, is_lending: bool) {
+        let live = self.live.get_mut(&id).expect("live");
+        let (name, is_lending) = (live.worker, is_lending && live.needs_slot);
+        if std::mem::replace(&mut live.is_lending, is_lending) != is_lending {
+            let worker = self.worker(name);
+            worker.lent_slots = if is_lending { worker.lent_slots + 1 } else { worker.lent_slots - 1 };
+        }
+    }
+
     pub(super) fn release_slot(&mut self, id: AttemptId) {
+        self.set_lending(id, false);
         let live = self.live.get_mut(&id).expect("live");
         if !std::mem::take(&mut live.needs_slot) {
             return;

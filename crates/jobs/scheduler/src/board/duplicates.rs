@@ -85,7 +85,9 @@ impl Board {
         {
             return None;
         }
-        let eligibility = self.eligibility(job, Next::Again(task_id));
+        let mut eligibility = self.eligibility(job, Next::Again(task_id));
+        // It gets a free slot or none, so it does not matter whether a worker has lent any.
+        eligibility.may_borrow = true;
         let (needs, has_first_attempts_waiting) = (eligibility.needs, job.has_undoubted_tasks_waiting());
         // The fault may be the worker's, so another is preferred.
         let is_rivals = |name: NodeName| rivals().any(|rival| rival.worker == name);

@@ -21,6 +21,10 @@ pub(super) struct Eligibility<'a> {
     pub counted: &'a Counted,
     /// Whether its queue may hold that much more.
     pub is_within_cap: bool,
+    /// Whether it is brief enough to run in a lent slot.
+    pub may_borrow: bool,
+    /// It is not to start on a worker whose attempts take this many times as long as elsewhere.
+    pub pace_max: f64,
     board: &'a Board,
     job: &'a JobProgress,
     /// Unless nothing has happened to it yet.
@@ -51,6 +55,8 @@ impl Board {
             needs,
             counted,
             is_within_cap,
+            may_borrow: needs.cores == 1 && job.pace(next.stage()).is_brief(),
+            pace_max: f64::INFINITY,
             board: self,
             job,
             task,
@@ -114,7 +120,12 @@ impl Board {
 impl Eligibility<'_> {
     /// Whether it may start there now, given the cores and the memory.
     pub fn allows(&self, name: NodeName) -> bool {
-        self.is_within_cap && self.board.vacancies.has_free(name, self.counted) && self.tolerates(name)
+        let Board { vacancies, fleet, now, .. } = self.board;
+        self.is_within_cap
+            && vacancies.has_free(name, self.counted)
+            && (self.may_borrow || !vacancies.of(name).is_some_and(|vacancy| vacancy.is_lent))
+            && self.tolerates(name)
+            && (self.pace_max.is_infinite() || fleet.workers[&name].health.pace(now.instant) < self.pace_max)
     }
 
     /// Whether nothing that has happened keeps it from that worker.

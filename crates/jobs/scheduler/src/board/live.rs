@@ -25,6 +25,8 @@ pub(super) struct Live {
     pub asleep_since: Option<Instant>,
     /// Whether it counts in its worker's load and, unless it is doubted, in its owners' shares.
     pub needs_slot: bool,
+    /// Whether it has lent that slot, while it waits for the filesystem.
+    pub is_lending: bool,
     pub told_to_stop: bool,
     /// It has been told to stop unless it has started.
     pub is_recalled: bool,

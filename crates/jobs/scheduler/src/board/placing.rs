@@ -13,6 +13,7 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::bid::Bid;
 use super::eligibility::Eligibility;
+use crate::fleet::health::{FAR_LAGGING_PACE_MIN, LAGGING_PACE_MIN};
 use crate::policy::crew::CrewFit;
 use crate::policy::shares::{Claimant, SlotClaim, Urgency};
 use crate::progress::JobProgress;
@@ -20,6 +21,8 @@ use crate::progress::queue::Next;
 
 /// How many jobs are asked whether they can use a worker in their crew, before a needier one recruits it.
 const LOOK_AHEAD_MAX: usize = 64;
+/// Once a job runs this many times as many tasks as it has waiting, those start on no worker that lags far.
+const LAST_TASKS_SHARE: u32 = 10;
 
 /// Why an attempt is made, and whether it gets one of its worker's slots.
 #[derive(Clone, Copy, Default)]
@@ -123,8 +126,16 @@ impl Board {
     pub(super) fn bid_of_job(&self, id: JobId) -> Option<Bid> {
         let job = &self.jobs[&id];
         job.next_tasks(self.now.instant).filter(|&next| !self.reservations.cover(job, next)).find_map(|next| {
-            let eligibility = Some(self.eligibility(job, next)).filter(|it| it.is_within_cap)?;
-            self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))
+            let mut eligibility = Some(self.eligibility(job, next)).filter(|it| it.is_within_cap)?;
+            // A worker that lags is the last choice. A stage's last tasks rather wait for one of its many others to end.
+            let is_last = matches!(next, Next::Fresh(_)) && job.waiting_count() * LAST_TASKS_SHARE <= job.live_attempts;
+            let bid = [LAGGING_PACE_MIN, if is_last { FAR_LAGGING_PACE_MIN } else { f64::INFINITY }]
+                .into_iter()
+                .find_map(|pace| {
+                    eligibility.pace_max = pace;
+                    self.bid_to_start(job, next, &eligibility)
+                });
+            bid.or_else(|| self.bid_to_reserve(job, next, &eligibility))
         })
     }
 
@@ -204,6 +215,7 @@ impl Board {
             attempt,
             input: job.input(task),
             maybe_won: number > 0 || job.inherited,
+            may_borrow: allowance.cores == 1 && job.pace(task.stage).is_brief(),
             run: job.run_policy(task),
         }));
         self.open(attempt, name);

@@ -64,7 +64,9 @@ impl Board {
         if hosts.is_empty() || has_enough || has_ordinary_slot() {
             return None;
         }
-        let eligibility = self.eligibility(job, next);
+        let mut eligibility = self.eligibility(job, next);
+        // It needs no slot, so it does not matter whether the worker has lent any.
+        eligibility.may_borrow = true;
         let suits = |name: &NodeName| {
             self.fleet.workers[name].can_stretch_to(eligibility.needs, eligibility.counted) && eligibility.allows(*name)
         };

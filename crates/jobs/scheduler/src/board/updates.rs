@@ -91,12 +91,14 @@ impl Board {
         }
         match progress {
             AttemptProgress::Waiting => {}
-            AttemptProgress::Running { asleep, moved_bytes } => {
+            AttemptProgress::Running { moved_bytes, .. } | AttemptProgress::Lending { moved_bytes } => {
+                let asleep = matches!(progress, AttemptProgress::Running { asleep: true, .. });
                 live.moved_bytes = moved_bytes;
                 if !std::mem::replace(&mut live.started, true) {
                     live.since = now;
                 }
                 live.asleep_since = asleep.then(|| live.asleep_since.unwrap_or(now));
+                self.set_lending(id, matches!(progress, AttemptProgress::Lending { .. }));
             }
             AttemptProgress::Committing => {
                 live.asleep_since = None;

@@ -25,7 +25,7 @@ const SLOW_STREAK_NOTABLE: u32 = 2;
 /// With these, one odd task cannot make a worker seem twice as slow as the others.
 const LAG_WEIGHT: f64 = 0.25;
 const LATENESS_COUNTED_MAX: f64 = 4.0;
-const LAGGING_PACE_MIN: f64 = 1.5;
+pub(crate) const LAGGING_PACE_MIN: f64 = 1.5;
 pub(crate) const FAR_LAGGING_PACE_MIN: f64 = 2.0;
 
 /// Exponential back-off for a worker, during which it gets no tasks. Each rest doubles the next, and each commit halves

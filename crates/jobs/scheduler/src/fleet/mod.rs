@@ -59,6 +59,8 @@ pub(crate) struct EnrolledWorker {
     /// The counted resources that it offers, and those that go with `held`.
     pub counted: Counted,
     pub held_counted: Counted,
+    /// How many of its attempts have lent their slots. They still count in `held`.
+    pub lent_slots: u32,
     /// How many of its attempts have been preempted, and still hold their room.
     pub victims: u32,
     /// How many of its attempts have given up their slots, and are committing.
@@ -206,6 +208,7 @@ impl EnrolledWorker {
             held: Resources::default(),
             counted: enrol.counted.clone(),
             held_counted: Counted::default(),
+            lent_slots: 0,
             victims: 0,
             committing: 0,
             attempts: FxHashSet::default(),
@@ -256,13 +259,18 @@ impl EnrolledWorker {
         // idles for a round trip. Behind long tasks it holds none, since another worker may come free first.
         // Brief tasks count twice. If they spend most of their time fetching input, their rate understates what the slots can do.
         let turnover = ((self.recent_exits + self.recent_brief_exits) / 2.0) as u32;
-        let ahead = if reserved.is_some() || !may_hold_ahead { 0 } else { slots.min(turnover) };
+        let may_overfill = reserved.is_none() && may_hold_ahead && !self.is_slow();
+        let ahead = if may_overfill { slots.min(turnover) } else { 0 };
+        // With those that borrow a lent slot, it still holds no more than twice its slots.
+        let lent = if may_overfill { self.lent_slots.min(slots - ahead) } else { 0 };
         // A slow worker runs one small task at a time, which is enough to show when it has recovered.
-        let (slots, ahead) = if self.is_slow() { (1, 0) } else { (slots, ahead) };
-        let has_room = taken.cores < slots + ahead && self.has_place_for_commit() && self.attempts.len() < open_max;
+        let slots = if self.is_slow() { 1 } else { slots };
+        let has_room =
+            taken.cores < slots + ahead + lent && self.has_place_for_commit() && self.attempts.len() < open_max;
         (has_room && self.victims == 0 && self.is_working() && self.health.rest.is_over(now)).then(|| Vacancy {
             cores: i64::from(slots) - i64::from(taken.cores),
             memory_bytes: (self.capacity - taken).memory_bytes,
+            is_lent: taken.cores >= slots + ahead,
         })
     }
 

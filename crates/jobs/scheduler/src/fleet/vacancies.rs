@@ -14,6 +14,8 @@ pub(crate) struct Vacancy {
     /// None or fewer, if it has room only for a task of one core to wait for a slot.
     pub cores: i64,
     pub memory_bytes: u64,
+    /// Whether all of its room is in slots that attempts have lent, which only a brief task may borrow.
+    pub is_lent: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ impl Vacancies {
         if self.of(name) == vacancy {
             return;
         }
-        if let Some(Vacancy { cores, memory_bytes }) = self.by_worker.remove(&name) {
+        if let Some(Vacancy { cores, memory_bytes, .. }) = self.by_worker.remove(&name) {
             let equals = self.by_cores.get_mut(&cores).expect("indexed both ways");
             equals.remove(&(Reverse(memory_bytes), name));
             if equals.is_empty() {

@@ -16,7 +16,7 @@ use pactfs_types::site::link_destination;
 use pactfs_types::used_rows::digest;
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use rustc_hash::FxHashSet;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce};
 
 use super::win_records::{read_machine_paths, require_records};
 use super::{Ledger, encode, folder, persist, replaced, stat};
@@ -45,18 +45,18 @@ impl OutputGroup {
 }
 
 impl Ledger {
-    /// Returns how the job ends: published, or cancelled if that came first.
+    /// Returns how the job ends: published, or cancelled if that came first. It commits only once `prepared` is set.
     pub async fn publish(
         &self,
         submitter: &Client,
         job: &Job,
         maps: u32,
-        inputs: InputDigest,
-        read_data: bool,
+        (inputs, read_data): (InputDigest, bool),
+        prepared: &SetOnce<()>,
     ) -> Result<JobState> {
-        match self.try_publish(submitter, job, maps, inputs, read_data).await {
+        match self.try_publish(submitter, job, maps, (inputs, read_data), prepared).await {
             Err(error) if error.kind == ErrorKind::Denied && self.renew_group(submitter, job).await? => {
-                self.try_publish(submitter, job, maps, inputs, read_data).await
+                self.try_publish(submitter, job, maps, (inputs, read_data), prepared).await
             }
             published => published,
         }
@@ -84,8 +84,8 @@ impl Ledger {
         submitter: &Client,
         job: &Job,
         maps: u32,
-        inputs: InputDigest,
-        read_data: bool,
+        (inputs, read_data): (InputDigest, bool),
+        prepared: &SetOnce<()>,
     ) -> Result<JobState> {
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
@@ -112,6 +112,7 @@ impl Ledger {
             let note =
                 encode(&Publication { input: job.spec.input.clone(), digest: inputs, read_data, output: out.inode });
             step.push(Op::WriteNote { path: job.published(), note });
+            prepared.wait().await;
             failpoint("publishing").await;
             txn.commit_with(step).await?;
             failpoint("published").await;
@@ -124,11 +125,20 @@ impl Ledger {
 /// Tries out, in a transaction that it never commits, whether `submitter` could publish the output now.
 pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherited> {
     let txn = submitter.begin().await?;
-    let is_occupied = txn.exists(&spec.output).await?;
-    let old = if is_occupied { occupant(&txn, spec).await? } else { None };
-    let mut step = make_way(spec, is_occupied)?;
-    step.extend([folder(spec.output.clone(), 0o755), stat(spec.output.clone())]);
-    let Some(Answer::Stat(new)) = txn.run(step).await?.pop() else {
+    let make_output = async |is_occupied| {
+        let mut step = make_way(spec, is_occupied)?;
+        step.extend([folder(spec.output.clone(), 0o755), stat(spec.output.clone())]);
+        txn.run(step).await
+    };
+    // Nothing is in the way of most outputs, and then one request is enough.
+    let (old, mut answers) = match unless_refused(make_output(false).await)? {
+        Some(answers) => (None, answers),
+        None => {
+            let is_occupied = txn.exists(&spec.output).await?;
+            (if is_occupied { occupant(&txn, spec).await? } else { None }, make_output(is_occupied).await?)
+        }
+    };
+    let Some(Answer::Stat(new)) = answers.pop() else {
         return Err(Error::unavailable("an answer is missing"));
     };
     let copies = old.as_ref().map_or(new.copies, |old| old.copies.max(new.copies));

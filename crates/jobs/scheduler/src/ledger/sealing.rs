@@ -12,7 +12,7 @@ use pactfs_job_api::reads::History;
 use pactfs_job_api::runs::{Generation, Shuffle};
 use pactfs_job_api::win::{Seal, Win};
 use pactfs_records::Partition;
-use pactfs_types::op::{Detail, IfExists, NOTE_BYTES_MAX, Op, Removal, WriteAt};
+use pactfs_types::op::{Answer, Detail, IfExists, Kind, NOTE_BYTES_MAX, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, Result};
 
 use super::win_records::{read_wins, require_none_missing};
@@ -29,14 +29,19 @@ impl Ledger {
     pub async fn seal(&self, job: &Job, wins: &[Arc<Win>], pushed: Option<&Arc<[Partition]>>) -> Result<Option<Seal>> {
         let partitioning = job.spec.reduce.as_ref().expect("only then is a job sealed").partitioning();
         self.transact_patiently(&self.outside_reserve, |txn| async move {
-            match self.look(&txn, [stat(job.id.mapping()), stat(job.id.seal())]).await? {
-                [Some(_), None] => {}
-                _ => return load_seal(&txn, job).await,
-            }
-            // The records are more than a transaction may read, and none is ever rewritten.
-            let recorded = absent_as_none(read_wins(&self.client, job, wins.len() as u32, None).await)?;
             // A map that commits after our snapshot changes this listing, and so one of the two conflicts.
-            txn.run(vec![Op::List { path: job.wins(), after: None, limit: 1, detail: Detail::Names }]).await?;
+            let list = vec![Op::List { path: job.wins(), after: None, limit: 1, detail: Detail::Names }];
+            let looks = [stat(job.id.mapping()), stat(job.id.seal()), stat(job.wins())];
+            let (looked, listed) = tokio::join!(self.look(&txn, looks), txn.run(list));
+            let [Some(_), None, folder] = looked? else { return load_seal(&txn, job).await };
+            let is_empty = matches!(folder, Some(Answer::Stat(folder)) if folder.kind == Kind::Dir)
+                && matches!(listed.as_deref(), Ok([Answer::Listing(listing)]) if listing.entries.is_empty());
+            // The records are more than a transaction may read, and none is ever rewritten.
+            let recorded = match is_empty {
+                true => Some(Vec::new()),
+                false => absent_as_none(read_wins(&self.client, job, wins.len() as u32, None).await)?,
+            };
+            listed?;
             // The next try will find out why.
             let recorded = recorded.ok_or_else(|| Error::unavailable("the job's records have just gone"))?;
             let mut wins = wins.to_vec();

@@ -63,7 +63,8 @@ pub(crate) async fn read_wins(
 /// rollback of the namenodes. Sealing checks the maps that feed reduces.
 pub(crate) async fn require_records(files: &Files, job: &Job, maps: u32) -> Result<()> {
     let (last, tasks) = job.spec.reduce.as_ref().map_or((Stage::Map, maps), |reduce| (Stage::Reduce, reduce.tasks));
-    let (mut missing, mut after) = (tasks as usize + usize::from(job.spec.setup.is_some()), None);
+    // Names begin with their stage's, and `setup` sorts last. So this passes over the records of maps that feed reduces.
+    let (mut missing, mut after) = (tasks as usize + usize::from(job.spec.setup.is_some()), Some(last.to_string()));
     loop {
         let Listing { entries, more } = read_page(files, &job.wins(), after, PAGE_MAX, Detail::Names).await?;
         let recorded = entries.iter().filter_map(|entry| task_of(entry, job, maps));

@@ -19,7 +19,7 @@ const LIGHT_USER_TASKS_MAX: usize = 20_000;
 /// A task counts once more for each time that its path and its line fill this much.
 const TASK_BYTES: usize = 256;
 /// Each has a page of a listing, an input file or the records of a job's tasks in memory, which is not reserved.
-const PLANNERS_PER_USER: usize = 4;
+const PLANNERS_PER_USER: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct TaskBudget {
@@ -96,6 +96,11 @@ impl TaskReservation {
         self.set(&mut accounts, 0);
         self.wanted = Some(wanted);
         Err(Error::no_space("the scheduler has no room for more tasks"))
+    }
+
+    /// An empty reservation for work that goes on beside this one's, as part of the same planning.
+    pub fn beside(&self) -> Self {
+        Self { budget: self.budget.clone(), user: self.user.clone(), tasks: 0, wanted: None, planning: None }
     }
 
     /// Gives back what is no longer in memory.

@@ -12,7 +12,7 @@ use std::fmt;
 use pactfs_client::{Files, ListedPage, Lister};
 use pactfs_job_api::job::{InputRules, SKIPPED};
 use pactfs_job_api::spec::Glob;
-use pactfs_types::op::{Answer, Detail, Kind, Op, Stat};
+use pactfs_types::op::{Answer, Detail, Entry, Kind, Op, Stat};
 use pactfs_types::site::{Site, link_destination};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, Position, Result};
 use rustc_hash::FxHashMap;
@@ -25,10 +25,11 @@ const WAYS_MAX: usize = 64;
 const PATHS_NAMED_MAX: usize = 10;
 /// So many stats fit in one answer, even with the longest links.
 const STATS_AT_ONCE: usize = 2048;
+const LISTED_AHEAD_MAX: usize = 4;
 const GLOB_MARKS: [char; 3] = ['*', '?', '['];
 
 /// What planning needs of a [`Stat`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct InputNode {
     pub inode: InodeId,
     pub size: u64,
@@ -111,13 +112,15 @@ impl Gathering {
         let mut walk = InputWalk { files, room };
         // A name that exists means itself, even if it looks like a glob.
         let named = inputs.iter().enumerate().map(|(input, path)| (path.clone(), Way { input, is_beyond_link: false }));
-        let (mut reached, globs) = walk.find(named.collect()).await?;
+        let (found, mut listed_ahead) = tokio::join!(walk.find(named.collect()), list_ahead(files, inputs));
+        let (mut reached, globs) = found?;
         for (glob, Way { input, .. }) in globs {
             reached.extend(walk.match_glob(&glob, input).await.map_err(|it| about(input)(it.error))?);
         }
         let (mut visits, mut unlisted) = (Visits::default(), Lister::new(Detail::Stats));
         let (mut has_matched, mut has_hidden) = (vec![false; inputs.len()], vec![false; inputs.len()]);
         loop {
+            let mut pages = Vec::new();
             for it in reached {
                 let takes_skipped =
                     self.rules != InputRules::WithoutSkipped || inputs[it.input].name() == Some(SKIPPED);
@@ -130,12 +133,18 @@ impl Gathering {
                     *kept = std::cmp::max_by_key(*kept, node, |node| node.last_input);
                     has_matched[it.input] = true;
                 } else if visits.enter(&it)? {
-                    unlisted.push(it.path.clone(), it.way());
+                    match listed_ahead.remove(&it.path) {
+                        Some(entries) => {
+                            pages.push(ListedPage { tag: it.way(), folder: it.path, entries: Ok(entries) })
+                        }
+                        None => unlisted.push(it.path.clone(), it.way()),
+                    }
                 }
             }
-            if unlisted.is_empty() {
+            if pages.is_empty() && unlisted.is_empty() {
                 break;
             }
+            pages.extend(unlisted.next_pages(files).await?);
             let is_wanted = |folder: &FsPath, way: Way, name: &str| {
                 let is_left_out = name.starts_with('.') && self.rules != InputRules::FirstRelease;
                 if is_left_out {
@@ -144,7 +153,7 @@ impl Gathering {
                 }
                 !is_left_out
             };
-            reached = walk.children(&mut unlisted, is_wanted).await?;
+            reached = walk.children(pages, is_wanted).await?;
         }
         let Some(input) = has_matched.iter().position(|has_matched| !has_matched) else { return Ok(()) };
         let but = if has_hidden[input] { ", but for names that begin with a dot" } else { "" };
@@ -172,6 +181,15 @@ impl Gathering {
             both(hidden, self.skipped.after("the input lacks the work of skipped tasks, and leaves out their list"));
         (self.found, both(hidden, repeats.after("the input leaves out further paths to the same file")))
     }
+}
+
+/// The entries of those inputs that are folders of one page. Most inputs are, so they are listed before that is known, which spares
+/// a round trip. An error will be met again by the walk, if it matters.
+async fn list_ahead(files: &Files, inputs: &[FsPath]) -> FxHashMap<FsPath, Vec<Entry>> {
+    let mut lister = Lister::new(Detail::Stats);
+    inputs.iter().take(LISTED_AHEAD_MAX).for_each(|path| lister.push(path.clone(), ()));
+    let pages = lister.next_pages(files).await.ok().filter(|_| lister.is_empty());
+    pages.into_iter().flatten().filter_map(|page| Some((page.folder, page.entries.ok()?))).collect()
 }
 
 /// The first few of many paths.
@@ -334,7 +352,8 @@ impl InputWalk<'_> {
             if unlisted.is_empty() {
                 return Ok(folders);
             }
-            reached = self.children(&mut unlisted, |_, _, name| !name.starts_with('.')).await?;
+            reached =
+                self.children(unlisted.next_pages(self.files).await?, |_, _, name| !name.starts_with('.')).await?;
         }
     }
 
@@ -359,19 +378,21 @@ impl InputWalk<'_> {
         let mut unlisted = Lister::starting(Glob::literal_start(part), Detail::Stats);
         absent.into_iter().for_each(|(path, way)| unlisted.push(path.parent().expect("it was joined"), way));
         while !unlisted.is_empty() {
-            matches.extend(self.children(&mut unlisted, |_, _, name| pattern.matches(name)).await?);
+            matches.extend(
+                self.children(unlisted.next_pages(self.files).await?, |_, _, name| pattern.matches(name)).await?,
+            );
         }
         Ok(matches)
     }
 
-    /// Takes in the wanted names of the next pages of `unlisted`.
+    /// Takes in the wanted names of these pages.
     async fn children(
         &mut self,
-        unlisted: &mut Lister<Way>,
+        pages: Vec<ListedPage<Way>>,
         mut is_wanted: impl FnMut(&FsPath, Way, &str) -> bool,
     ) -> Result<Vec<Reached>, InputError> {
         let mut names = Vec::new();
-        for ListedPage { folder, tag: way, entries } in unlisted.next_pages(self.files).await? {
+        for ListedPage { folder, tag: way, entries } in pages {
             for entry in entries.map_err(about(way.input))? {
                 if is_wanted(&folder, way, &entry.name) {
                     let stat = entry.stat.ok_or_else(|| Error::unavailable("a listing lacks what was asked for"))?;

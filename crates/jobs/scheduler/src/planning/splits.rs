@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::{Client, FileRange, Files};
 use pactfs_host::Host;
@@ -23,6 +24,7 @@ use super::lists;
 
 /// How many files or splits are asked about in one request.
 const BATCH: usize = 256;
+const HEADS_AT_ONCE: usize = 4 * BATCH;
 /// Their paths travel in the task's order. It must not change, since finished tasks are known by number.
 const GROUPED_FILES_MAX: usize = 1000;
 const LOCATING_BATCHES_AT_ONCE: usize = 8;
@@ -130,6 +132,13 @@ fn group_files(tasks: Vec<MapTask>, split_bytes: u64) -> Vec<MapTask> {
     grouped
 }
 
+pub(crate) struct JobPlan {
+    pub inputs: InputFiles,
+    /// What the submitter is to be told of files that were left out.
+    pub left_out: Option<String>,
+    pub maps: Vec<MapTask>,
+}
+
 /// Reads a job's input, as `files` shows it.
 pub(crate) struct SplitPlanner<'a> {
     pub host: &'a Host,
@@ -163,8 +172,27 @@ impl SplitPlanner<'_> {
         )))
     }
 
+    /// The job's maps, each with the machines that have its input. `submitter` tells where the datanodes are.
+    pub async fn plan_maps(&mut self, submitter: &Client, found: &InputFiles) -> Result<Vec<MapTask>> {
+        let (pinned, spec) = (self.files.clone(), self.spec);
+        let (hosts, checked, maps) =
+            tokio::join!(hosts_of_datanodes(submitter, spec), refuse_own_output(&pinned, spec, found), self.cut(found));
+        let (hosts, mut maps) = (hosts?, checked.and(maps)?);
+        self.find_hosts(&mut maps, &hosts).await.map(|()| maps)
+    }
+
+    /// As [`Self::find_inputs`] and then [`Self::plan_maps`], but both at once, on the guess that the input is as `expected`. Gives
+    /// nothing if it is not, or if anything fails.
+    pub async fn plan_as_expected(&mut self, submitter: &Client, expected: InputFiles) -> Option<JobPlan> {
+        self.room.grow(expected.keys().map(|path| weight(path.as_str().len())).sum()).ok()?;
+        let mut walker = SplitPlanner { files: self.files.clone(), room: &mut self.room.beside(), ..*self };
+        let (found, maps) = tokio::join!(walker.find_inputs(), self.plan_maps(submitter, &expected));
+        let ((inputs, left_out), maps) = (found.ok()?, maps.ok()?);
+        (inputs == expected).then_some(JobPlan { inputs, left_out, maps })
+    }
+
     /// The tasks, in the order of their files. The reservation is left at what the job needs while it runs.
-    pub async fn cut(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
+    async fn cut(&mut self, found: &InputFiles) -> Result<Vec<MapTask>> {
         self.room.shrink_to(found.keys().map(|path| weight(path.as_str().len())).sum());
         self.room.grow(self.spec.reduce.as_ref().map_or(0, |reduce| reduce.tasks as usize))?;
         let tasks = match (self.spec.format, self.spec.format.records()) {
@@ -189,11 +217,12 @@ impl SplitPlanner<'_> {
         let split_bytes =
             self.spec.split_bytes.filter(|_| format != pactfs_records::RecordFormat::Bytes).unwrap_or(u64::MAX);
         let mut tasks = Vec::new();
-        for files in Vec::from_iter(found).chunks(BATCH) {
+        for files in Vec::from_iter(found).chunks(HEADS_AT_ONCE) {
             let large = files.iter().filter(|(_, file)| file.size > split_bytes);
             let head = |path: &FsPath| FileRange { path: path.clone(), offset: 0, length: HEAD_BYTES as u64 };
             let heads = Vec::from_iter(large.map(|(path, _)| head(path)));
-            let mut heads = if heads.is_empty() { Vec::new() } else { self.files.read_many(&heads).await? }.into_iter();
+            let heads = try_join_all(heads.chunks(BATCH).map(|heads| self.files.read_many(heads))).await?;
+            let mut heads = heads.into_iter().flatten();
             for (path, file) in files {
                 let head = if file.size > split_bytes { heads.next().transpose()? } else { None };
                 let plan = match self.rules {
@@ -260,7 +289,7 @@ impl SplitPlanner<'_> {
         self.files.read_many(&ranges).await
     }
 
-    pub async fn find_hosts(&self, tasks: &mut [MapTask], hosts: &FxHashMap<NodeName, Arc<str>>) -> Result<()> {
+    async fn find_hosts(&self, tasks: &mut [MapTask], hosts: &FxHashMap<NodeName, Arc<str>>) -> Result<()> {
         if hosts.is_empty() {
             return Ok(());
         }
@@ -292,13 +321,13 @@ impl SplitPlanner<'_> {
 }
 
 /// The machine of each datanode, unless the job's maps have no use for that.
-pub(crate) async fn hosts_of_datanodes(submitter: &Client, spec: &Spec) -> Result<FxHashMap<NodeName, Arc<str>>> {
+async fn hosts_of_datanodes(submitter: &Client, spec: &Spec) -> Result<FxHashMap<NodeName, Arc<str>>> {
     let datanodes = if spec.format == InputFormat::EachLine { Vec::new() } else { submitter.datanodes().await? };
     Ok(datanodes.iter().map(|node| (node.name, node.host[..].into())).collect())
 }
 
 /// A job whose output lies within its input would count each record once more every time that it is run again.
-pub(crate) async fn refuse_own_output(files: &Files, spec: &Spec, found: &InputFiles) -> Result<()> {
+async fn refuse_own_output(files: &Files, spec: &Spec, found: &InputFiles) -> Result<()> {
     let output = &spec.output;
     if spec.input.iter().any(|input| input == output || input.below(output).is_some()) {
         return Ok(());

@@ -11,6 +11,9 @@
 //!
 //! On a worker whose attempts have lately been slow there is no need to wait for the proof. As in the LATE scheduler, an attempt
 //! there is overdue at once if a duplicate in a free slot is expected to end well before it.
+//!
+//! The last attempts of a large stage of short tasks get *backup tasks*, as in MapReduce: a duplicate as soon as they are a little
+//! late. It costs little, and runs on a cluster that has become idle, so it is usually far quicker than its peers were.
 
 use std::time::Duration;
 
@@ -25,6 +28,15 @@ const BUSY_FACTOR: f64 = 3.0;
 const BEYOND_SLOWEST: f64 = 1.5;
 /// A duplicate that is started for its expected end must save this much, and half of a task's usual time.
 const EXPECTED_GAIN_MIN: Duration = Duration::from_millis(500);
+/// The last tenth of a stage gets backup tasks once this many of its tasks have finished, if they usually take no longer than this.
+const BACKUP_COMMITS_MIN: u32 = 10;
+const BACKUP_USUAL_MAX: Duration = Duration::from_secs(2);
+/// That is after this many times the usual time, or sooner on a slow worker, but not before the least time.
+const BACKUP_FACTOR: f64 = 1.25;
+const BACKUP_MIN: Duration = Duration::from_millis(300);
+/// A task may borrow a slot if this many of its stage have finished, and took no longer than this on average.
+const BRIEF_COMMITS_MIN: u32 = 3;
+const BRIEF_MAX: Duration = Duration::from_secs(1);
 /// So many duplicates are allowed to any job, and no more until one of its stage's tasks has finished.
 const DUPLICATES_GRANTED: u32 = 3;
 /// Merely starting programs moves this much.
@@ -78,6 +90,15 @@ impl StagePace {
         Duration::try_from_secs_f64(self.seconds / f64::from(self.commits)).ok()
     }
 
+    /// Whether the stage's next task can be expected to give a slot back in a moment.
+    pub fn is_brief(&self) -> bool {
+        self.commits >= BRIEF_COMMITS_MIN && self.mean_time().is_some_and(|mean| mean <= BRIEF_MAX)
+    }
+
+    fn gets_backups(&self) -> bool {
+        self.commits >= BACKUP_COMMITS_MIN && self.mean_time().is_some_and(|mean| mean <= BACKUP_USUAL_MAX)
+    }
+
     /// A task that is smaller than its peers is not expected to be quicker, since their time may all be overhead.
     fn expected_seconds(&self, size: TaskSize) -> Option<f64> {
         let commits = Some(f64::from(self.commits)).filter(|&commits| commits > 0.0)?;
@@ -110,6 +131,11 @@ impl StagePace {
         if slots_to_spare && gain > EXPECTED_GAIN_MIN.as_secs_f64().max(usual / 2.0) {
             return true;
         }
+        let is_last = slots_to_spare && self.gets_backups() && tasks.saturating_sub(tasks_done) <= tasks.div_ceil(10);
+        let is_late = elapsed > BACKUP_MIN && elapsed.as_secs_f64() * workers_pace.max(1.0) > usual * BACKUP_FACTOR;
+        if is_last && is_late && usual <= BACKUP_USUAL_MAX.as_secs_f64() {
+            return true;
+        }
         let (factor, least) = match asleep_for {
             Some(_) if slots_to_spare => (2.0, ASLEEP_WITH_SLOTS_TO_SPARE_MIN),
             Some(_) => (2.0, ASLEEP_AMONG_PEERS_MIN),
@@ -128,7 +154,8 @@ impl StagePace {
     /// The most duplicates that a job with this many live attempts may have among them. Useful duplicates end soon and
     /// make room for more; if all of a job's tasks just wait for something, few are run twice.
     pub fn duplicates_max(&self, live_attempts: u32) -> u32 {
-        DUPLICATES_GRANTED.max(if self.commits > 0 { live_attempts / 10 } else { 0 })
+        let backups = if self.gets_backups() { self.commits / 20 } else { 0 };
+        DUPLICATES_GRANTED.max(if self.commits > 0 { live_attempts / 10 } else { 0 }).max(backups)
     }
 }
 

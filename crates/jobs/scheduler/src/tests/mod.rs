@@ -452,3 +452,56 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
     }
     assert_eq!(tasks(&scenario.pass(10_000, true)), [(6, 0)]);
 }
+
+#[test]
+fn only_a_brief_task_borrows_the_slot_of_one_that_waits_for_the_filesystem() {
+    for (peers_took_ms, borrowers) in [(900, 2), (1100, 0)] {
+        let mut scenario = Scenario::new(&[2]);
+        scenario.submit(0, "ann", 100);
+        let mut running = scenario.poll();
+        for _ in 0..3 {
+            scenario.pass(1000, false);
+            let committed = AttemptVerdict::Committed(Win::default());
+            scenario.end_after(Duration::from_millis(peers_took_ms), running.remove(0), committed);
+            running.extend(scenario.pass(1000, false));
+        }
+        assert_eq!(running.len(), 2);
+        running.iter().for_each(|&it| scenario.report(it, AttemptProgress::Lending { moved_bytes: 0 }));
+        let borrowing = scenario.pass(1000, false);
+        assert_eq!(borrowing.len(), borrowers);
+
+        // The loans are called in, so the slots of the borrowers are not filled again.
+        running.iter().for_each(|&it| scenario.report(it, AttemptProgress::Running { asleep: false, moved_bytes: 0 }));
+        for borrower in borrowing {
+            scenario.commit(borrower);
+            assert!(scenario.pass(1000, false).is_empty());
+        }
+    }
+}
+
+/// The six last attempts are a quarter later than their peers.
+#[test]
+fn the_last_attempts_of_a_large_stage_of_short_tasks_get_backups_as_soon_as_they_are_late() {
+    let mut scenario = Scenario::new(&[2; 100]);
+    scenario.submit(0, "ann", 200);
+    let attempts = scenario.poll();
+    assert!(scenario.pass(600, true).is_empty());
+    for &attempt in &attempts[6..] {
+        scenario.end_after(Duration::from_millis(600), attempt, AttemptVerdict::Committed(Win::default()));
+    }
+    assert!(scenario.pass(100, true).is_empty());
+    assert_eq!(scenario.pass(100, true).iter().filter(|attempt| attempt.duplicate).count(), 6);
+}
+
+#[test]
+fn a_worker_that_lags_is_the_last_choice_and_gets_none_of_a_large_stages_last_tasks() {
+    for (tasks, started, on_the_slow_one) in [(10, 10, 0), (41, 38, 0), (60, 40, 2)] {
+        let mut scenario = Scenario::new(&[2; 20]);
+        let (slow, now) = ("w0".parse().unwrap(), scenario.now.instant);
+        (0..8).for_each(|_| scenario.board.fleet.workers.get_mut(&slow).unwrap().health.note_lateness(3.0, now));
+        scenario.submit(0, "ann", tasks);
+        let attempts = scenario.poll();
+        let there = attempts.iter().filter(|attempt| scenario.holders[&attempt.id] == slow).count();
+        assert_eq!((attempts.len(), there), (started, on_the_slow_one));
+    }
+}

@@ -40,13 +40,14 @@ use pactfs_types::coordinator::Watch;
 use pactfs_types::op::Op;
 use pactfs_types::{ErrorKind, FsPath, Writer};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::context::{LocalJob, Runner, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock;
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
+use crate::slots::Slot;
 use crate::streams::StderrTail;
 use crate::streams::timeout::Timeout;
 use crate::work_directory::AttemptFolder;
@@ -71,6 +72,7 @@ pub(crate) struct RunningAttempt {
     usage: Mutex<CommandUsage>,
     stderr: Arc<StderrTail>,
     has_log: Mutex<bool>,
+    is_lending: Mutex<bool>,
     timeout: Timeout,
     /// From when its commands start until its disks have been asked.
     writeback: Mutex<Option<Arc<WritebackCheck>>>,
@@ -129,6 +131,7 @@ impl RunningAttempt {
             exited: Mutex::new(None),
             usage: Mutex::default(),
             has_log: Mutex::new(false),
+            is_lending: Mutex::new(false),
             timeout: Timeout::default(),
             writeback: Mutex::default(),
             upload_permit: Mutex::default(),
@@ -259,14 +262,16 @@ impl RunningAttempt {
         Ok(txn)
     }
 
-    async fn take_slot(&self) -> AttemptResult<Option<SemaphorePermit<'_>>> {
-        let attempt = self.assignment.attempt;
+    async fn take_slot(&self) -> AttemptResult<Slot<'_>> {
+        let (Assignment { attempt, may_borrow, .. }, context) = (&self.assignment, &*self.context);
         if attempt.spare {
-            return Ok(None);
+            return Ok(Slot::Spare);
         }
-        match self.context.host.timeout(SLOT_WAIT_MAX, self.context.slots.acquire_many(attempt.allowance.cores)).await {
-            Ok(slot) => Ok(slot.ok()),
-            Err(_) => Err(AttemptError::NoSlot),
+        tokio::select! {
+            biased;
+            Ok(_permit) = context.slots.acquire_many(attempt.allowance.cores) => Ok(Slot::Own { _permit }),
+            _borrowing = context.loans.borrow(), if *may_borrow => Ok(Slot::Borrowed { _borrowing }),
+            () = async { context.host.sleep(SLOT_WAIT_MAX).await } => Err(AttemptError::NoSlot),
         }
     }
 

@@ -29,6 +29,7 @@ use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
 use crate::placement::Placement;
 use crate::shell::BASH_FLAGS;
+use crate::slots::{self, Slot};
 use crate::streams::grouped::copy_files;
 use crate::streams::{Feed, Producer, SplitSource, sort_all, start_sorting, start_storing, store_all, wide_pipe};
 use crate::supervisor::launch::{Launch, ServedMount, mount_variables, withhold};
@@ -126,6 +127,7 @@ impl RunningAttempt {
             ran = data::watch(setting.data, placement.guard(self.run_commands(&setting, input))) => ran,
             timeout = self.time_out(&setting) => Err(timeout),
             never = following => match never {},
+            never = self.lend_while_waiting(&slot, &sharing) => match never {},
         };
         drop(setting);
         if ran.is_ok() && !outputs.is_empty() {
@@ -162,6 +164,35 @@ impl RunningAttempt {
             link_targets,
             data_folder,
         })
+    }
+
+    /// [Lends](crate::slots) the attempt's slot for as long as its commands mostly wait for the filesystem.
+    async fn lend_while_waiting(&self, slot: &Slot<'_>, sharing: &Sharing) -> Infallible {
+        if !matches!(slot, Slot::Own { .. }) || self.assignment.attempt.allowance.cores > 1 {
+            return std::future::pending().await;
+        }
+        let (host, mut loan) = (&self.context.host, None);
+        loop {
+            let (began, waited) = (host.now(), sharing.waited());
+            host.sleep(slots::window(self.elapsed())).await;
+            // A loan lasts through a request that takes longer than the window.
+            let is_waiting = loan.is_some() && sharing.waited() == waited && sharing.unanswered_since().is_some();
+            let is_to_lend =
+                is_waiting || slots::is_to_lend(loan.is_some(), sharing.waited() - waited, host.now() - began);
+            if is_to_lend != loan.is_some() {
+                loan = is_to_lend.then(|| self.context.loans.lend());
+                *self.is_lending.lock() = is_to_lend;
+                self.report_running(false);
+            }
+        }
+    }
+
+    fn report_running(&self, asleep: bool) {
+        let moved_bytes = roughly(self.usage.lock().moved_bytes);
+        self.report(match *self.is_lending.lock() {
+            true => AttemptProgress::Lending { moved_bytes },
+            false => AttemptProgress::Running { asleep, moved_bytes },
+        });
     }
 
     pub(super) async fn report_outages(&self) -> Infallible {
@@ -301,8 +332,7 @@ impl RunningAttempt {
             // A command that waits for the filesystem is not at fault, and its duplicate would wait too.
             let asleep = asleep && !setting.sharing.is_busy() && !self.timeout.is_held_up();
             let asleep = asleep && setting.data_unanswered_since().is_none();
-            let moved_bytes = roughly(self.usage.lock().moved_bytes);
-            self.report(AttemptProgress::Running { asleep, moved_bytes });
+            self.report_running(asleep);
         };
         let (launch, needed) = (
             self.launch(setting, program),

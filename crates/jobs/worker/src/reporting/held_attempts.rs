@@ -163,7 +163,9 @@ impl AttemptTable {
         let is_long = held.started.is_some_and(|started| now - started >= LONG_ATTEMPT_MIN);
         let leaves_slot_idle =
             || self.are_slots_wanted && self.held.values().all(|it| it.update.progress != AttemptProgress::Waiting);
-        (has_woken || (*progress == AttemptProgress::Committing && (is_long || leaves_slot_idle())))
-            .then_some(FREE_SLOT_DELAY)
+        let is_lending = |progress: &AttemptProgress| matches!(progress, AttemptProgress::Lending { .. });
+        let has_exited = *progress == AttemptProgress::Committing;
+        let frees_slot = has_exited || (is_lending(progress) && !is_lending(&held.update.progress));
+        (has_woken || (has_exited && is_long) || (frees_slot && leaves_slot_idle())).then_some(FREE_SLOT_DELAY)
     }
 }

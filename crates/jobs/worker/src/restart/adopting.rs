@@ -196,7 +196,7 @@ async fn pass_up<'a>(
 
 fn note<'a>(context: &'a WorkerContext, unfinished: &mut Unfinished<'a>, Update { attempt, progress }: &Update) {
     match progress {
-        AttemptProgress::Waiting | AttemptProgress::Running { .. } => {
+        AttemptProgress::Waiting | AttemptProgress::Running { .. } | AttemptProgress::Lending { .. } => {
             let cores = if attempt.spare { 0 } else { attempt.allowance.cores };
             unfinished.entry(attempt.id).or_insert_with(|| context.slots.try_acquire_many(cores).ok());
         }

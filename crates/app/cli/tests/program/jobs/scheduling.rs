@@ -130,3 +130,20 @@ fn a_scheduler_whose_look_at_the_lease_is_slow_is_not_deposed_while_the_filesyst
     rig.release("checking-lease");
     assert_eq!(lease(), term);
 }
+
+/// The worker has one slot. Task 20 lists a large folder until task 21 has run, so the job ends only if that slot is lent.
+#[test]
+fn a_task_that_waits_for_the_filesystem_lends_its_slot_to_a_brief_one() {
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n".repeat(22));
+    rig.sh("mkdir many; touch many/{1..2000}; pactfs put -r many /many");
+    let command = "case $PACTFS_TASK in 21) touch $LOCAL/ran;; \
+                   20) for _ in {1..8}; do until [ -e $LOCAL/ran ]; do pactfs ls -l /many > /dev/null; done & done; wait;; esac";
+    rig.run(
+        "lending",
+        "/in",
+        &format!(
+            "format = 'each-line'\nduplicates = false\ntimeout = '60s'\nmax_attempts = 1\nmap.command = '{command}'"
+        ),
+    );
+}

@@ -99,13 +99,20 @@ fn a_wide_shuffle_through_relays_survives_the_loss_of_a_worker_and_of_the_schedu
 }
 
 #[test]
-fn a_run_too_large_for_a_shelf_is_read_from_the_filesystem() {
-    let rig = Rig::new(1, 1);
+fn a_run_that_is_far_larger_than_its_workers_memory_stays_on_that_worker() {
+    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(64 << 20), ..Rig::settings(1, 1) });
     rig.put("/in", "x\n");
-    let stages =
-        "map.command = 'seq -f %0999.0f 140000'\nreduce = { command = 'wc -l', tasks = 2, partition = 'range' }";
-    let lines: usize = rig.run("large", "/in", stages).lines().map(|count| count.parse::<usize>().unwrap()).sum();
-    assert_eq!(lines, 140_000);
+    let stages = format!(
+        "duplicates = false\nmap.command = 'seq -f %0999.0f 540000 -1 1'\n\
+         reduce = {{ command = '''{FAILPOINT}; failpoint reducing; cksum''', tasks = 1, partition = 'range' }}"
+    );
+    rig.arm("reducing");
+    let submitter = rig.spawn(&format!("pactfs job run {}", rig.spec("large", "/in", &stages)));
+    rig.reach("reducing");
+    assert!(!rig.sh("pactfs ls -R /.pactfs/jobs/active").contains("map-"));
+    rig.release("reducing");
+    succeeded(submitter);
+    assert_eq!(rig.output("large"), rig.sh("seq -f %0999.0f 540000 | cksum"));
 }
 
 /// The worker has room for a few indexes on its shelf, and for as few in its cache.
