@@ -8,6 +8,7 @@ pub fn default_port(role: Role) -> u16 {
         Role::Arbiter => 7002,
         Role::Datanode => 7003,
         Role::Scheduler => 7004,
+        Role::Gateway => 7006,
         Role::Worker | Role::User | Role::Admin | Role::Mount => 7005,
     }
 }

@@ -145,6 +145,7 @@ impl Blueprint {
             Role::Scheduler => ("sched", true),
             Role::Datanode => ("dn", false),
             Role::Worker => ("worker", false),
+            Role::Gateway => ("gw", false),
             Role::Mount => bail!("a mount is not a process of the cluster"),
             Role::User | Role::Admin => bail!("a user is not a node; use `pactfs user add`"),
         };

@@ -28,7 +28,8 @@ pub const OPEN_TOP_FOLDER_VARIABLE: &str = "PACTFS_OPEN_TOP_FOLDER";
 /// The same for `--no-snapshot-schedule`.
 pub const NO_SCHEDULE_VARIABLE: &str = "PACTFS_NO_SNAPSHOT_SCHEDULE";
 /// Each role finds those that it calls already listening, and so never backs off.
-const START_ORDER: [Role; 5] = [Role::Arbiter, Role::Namenode, Role::Datanode, Role::Scheduler, Role::Worker];
+const START_ORDER: [Role; 6] =
+    [Role::Arbiter, Role::Namenode, Role::Datanode, Role::Scheduler, Role::Worker, Role::Gateway];
 const STARTING_AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(60);
 const UNMOUNT_TIME_MAX: Duration = Duration::from_secs(2);

@@ -80,6 +80,9 @@ async fn check_joined(blueprint: &Blueprint, client: &Client, jobs: &JobClient) 
     if planned(Role::Scheduler) > 0 {
         all_joined(Role::Worker, jobs.scheduler_status().await?.workers.len())?;
     }
+    if planned(Role::Gateway) > 0 {
+        all_joined(Role::Gateway, client.gateways().await?.iter().filter(|gateway| gateway.live).count())?;
+    }
     Ok(())
 }
 

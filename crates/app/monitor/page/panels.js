@@ -70,7 +70,7 @@ function drawPlaces(id, datanodes, placeOf, describe) {
   fill(id, places.slice(0, DATANODES_SHOWN).map(({ cells }) => row(...cells)), row(faint("none is known"), ""));
 }
 
-export function drawCluster({ status, roster, viewer, scheduler, workers, datanodes, jobs }) {
+export function drawCluster({ status, roster, viewer, scheduler, workers, datanodes, gateways, jobs }) {
   const losing = jobs.filter(isLosing), sick = (workers ?? []).filter((it) => it.sickness);
   const degraded = status?.advice.length || status?.datanodes_dead || status?.members.length < roster.namenodes.length || sick.length;
   if (!status?.writable) showHealth("red", status ? "writes are waiting" : "no namenode answers");
@@ -120,6 +120,12 @@ export function drawCluster({ status, roster, viewer, scheduler, workers, datano
   };
   byId("scheduler").textContent = scheduler ? `scheduled by ${scheduler}` : "no scheduler is active";
   fill("workers", (workers ?? []).toSorted((a, b) => !a.sickness - !b.sickness || byName(a, b)).map(worker), faint(workers ? "none yet" : "unknown"));
+
+  const gateway = ({ name, live, announcement: it }) =>
+    row(name, element("span", `chip ${live ? "green" : "red"}`, live ? "live" : "silent"), it.url, `${count(it.requests)} requests`,
+      `${count(it.failures)} failed`, `${size(it.bytes_in)} in`, `${size(it.bytes_out)} out`);
+  byId("gateway-panel").hidden = !gateways.length;
+  fill("gateways", gateways.map(gateway));
 }
 
 export function drawTables({ transactions, space, events }) {

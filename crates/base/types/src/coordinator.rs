@@ -147,6 +147,8 @@ pub enum Request {
     /// Answered by `Done`.
     WorkerEnded { worker: NodeName },
 
+    /// Answered by `Tokens`. Since format 8.
+    Tokens(crate::tokens::Request),
     /// Answered by `Accounts`.
     Accounts(accounts::Request),
     /// A node's long poll. Any namenode answers `Revocations` once its list has another digest than this, or `Done`
@@ -252,6 +254,8 @@ pub enum Response {
     InTheWay(Option<Lock>),
     Folders(crate::folder_leases::Response),
 
+    /// Since format 8.
+    Tokens(crate::tokens::Response),
     Accounts(accounts::Response),
     Revocations(Revocations),
     Quotas(Vec<QuotaReport>),

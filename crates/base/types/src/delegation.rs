@@ -19,6 +19,8 @@ pub enum Delegation {
     Registered(String),
     /// A job's submitter, for a worker that has been handed the job.
     Job(Warrant),
+    /// The maker of an S3 key or a link, for a gateway that has been shown it. Since format 8.
+    Token(crate::tokens::Token),
 }
 
 /// A capability that gives a worker the rights of one job's submitter, for as long as the job runs.

@@ -16,10 +16,12 @@ pub enum Role {
     Worker,
     /// A machine that mounts the filesystem for all of its accounts. Since format 2.
     Mount,
+    /// It serves S3 and links, with the rights of the [tokens](crate::tokens) that it is shown. Since format 8.
+    Gateway,
 }
 
 impl Role {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::User,
         Self::Admin,
         Self::Namenode,
@@ -28,6 +30,7 @@ impl Role {
         Self::Scheduler,
         Self::Worker,
         Self::Mount,
+        Self::Gateway,
     ];
 
     pub fn name(self) -> &'static str {
@@ -40,12 +43,13 @@ impl Role {
             Self::Scheduler => "scheduler",
             Self::Worker => "worker",
             Self::Mount => "mount",
+            Self::Gateway => "gateway",
         }
     }
 
     /// Whether it takes calls. The keys of other roles cannot be used to serve.
     pub fn serves(self) -> bool {
-        !matches!(self, Self::User | Self::Admin | Self::Mount)
+        !matches!(self, Self::User | Self::Admin | Self::Mount | Self::Gateway)
     }
 }
 
@@ -87,7 +91,9 @@ impl Identity {
             Role::Admin => (self.name.clone(), true),
             // Files are owned by name, and no user's can hold a colon.
             Role::Scheduler => (format!("{NODE_USER_PREFIX}{}", self.name), true),
-            Role::Namenode | Role::Arbiter | Role::Datanode | Role::Worker | Role::Mount => return None,
+            Role::Namenode | Role::Arbiter | Role::Datanode | Role::Worker | Role::Mount | Role::Gateway => {
+                return None;
+            }
         };
         Some(User { name, groups: self.groups.clone(), superuser })
     }

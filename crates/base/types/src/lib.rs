@@ -37,6 +37,7 @@ pub mod site;
 mod small_bytes;
 pub mod snapshots;
 pub mod ticket;
+pub mod tokens;
 pub mod units;
 pub mod used_rows;
 pub mod wire;

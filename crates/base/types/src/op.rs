@@ -369,6 +369,17 @@ pub enum Op {
     /// Lists the paths at which committing would undo what others have committed since the snapshot. The answer is of the
     /// newest rows, so it is advice: only the commit decides.
     ListClashes,
+    /// For the rest of the step, each path must stay in the folder that its first `depth` names lead to, which they must do
+    /// by no symbolic link. A link that leads out of it fails as denied. Since format 8.
+    Confine {
+        depth: u16,
+    },
+    /// Fails as existing unless `path` leads to this version of this file, which holds at the commit too. Since format 8.
+    ExpectVersion {
+        path: FsPath,
+        inode: InodeId,
+        version: FileVersion,
+    },
 }
 
 /// Nothing is stored below this.
@@ -415,6 +426,8 @@ impl Op {
                 | Self::ListFolderQuotas
                 | Self::ListSchedules
                 | Self::Totals { .. }
+                | Self::Confine { .. }
+                | Self::ExpectVersion { .. }
         )
     }
 

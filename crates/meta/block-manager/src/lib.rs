@@ -132,7 +132,7 @@ use crate::repair::Repairer;
 use crate::reports::Reports;
 pub use crate::restore::{last_restore, restore_key, unfinished_restore};
 use crate::rollback::RollbackGuard;
-pub use crate::rollback::{is_rollback_pending, prepare_restore, record_break};
+pub use crate::rollback::{is_rollback_pending, prepare_restore, record_break, settled_generation};
 use crate::room::RoomMaker;
 use crate::spread::Spreader;
 use crate::streams::Streams;

@@ -58,6 +58,11 @@ pub fn is_rollback_pending(view: ReadView) -> bool {
     RollbackRow::read(view).pending.is_some()
 }
 
+/// It rises with each rollback that is accepted, and each restore. There is none while one is pending.
+pub fn settled_generation(view: ReadView) -> Option<u32> {
+    Some(RollbackRow::read(view)).filter(|row| row.pending.is_none()).map(|row| row.generation)
+}
+
 /// Call this in the first batch of a reign that follows a break, at which commits may have been lost.
 pub fn record_break(draft: &mut Draft, inherited: Position) {
     takeovers::record_break(draft, RollbackRow::read(draft.view()).generation, inherited);

@@ -14,6 +14,7 @@ use pactfs_types::coordinator::Request;
 use pactfs_types::metadata_backup::{BackupRequest, LoadRequest};
 use pactfs_types::namenodes::NamenodeChange;
 use pactfs_types::op::{JOB_SNAPSHOT_PREFIX, SYSTEM_FOLDER};
+use pactfs_types::tokens::{self, Scope};
 use pactfs_types::{Error, Identity, PATH_BYTES_MAX, TxnId, User, accounts, block_manager};
 
 const DRAINED_WORKERS: &str = "/.pactfs/jobs/drained/";
@@ -148,6 +149,14 @@ pub(crate) fn describe_administration(request: &Request) -> Option<String> {
             format!("user set {name}{}", String::from_iter(groups.iter().map(|group| format!(" --group {group}"))))
         }
         Request::Accounts(RevokeNode(node)) => format!("node revoke {node}"),
+        Request::Tokens(tokens::Request::Add { id, scope, lasts_ms }) => match scope {
+            Scope::S3 => format!("s3-key add --for {}s (id {id})", lasts_ms / 1000),
+            Scope::Link { path, pinned_at, .. } => {
+                let pinned = if pinned_at.is_some() { " --pinned" } else { "" };
+                format!("share add {path} --for {}s{pinned} (id {id})", lasts_ms / 1000)
+            }
+        },
+        Request::Tokens(tokens::Request::Revoke(id)) => format!("revoke the key or link {id}"),
         Request::Backup(request) => match &**request {
             BackupRequest::Begin { name, .. } => format!("admin backup --name {name:.255}"),
             BackupRequest::AcceptRollback { .. } => "admin accept-rollback".to_owned(),

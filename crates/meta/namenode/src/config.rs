@@ -55,6 +55,8 @@ pub struct Config {
     pub read_permits_max: usize,
     /// How often old versions are dropped and removed trees taken apart.
     pub upkeep_pause: Duration,
+    /// How often it looks for snapshots and uploads whose time is up.
+    pub expiry_pause: Duration,
     /// How many rows one round of upkeep may put in a batch, and so how long it can delay a commit.
     pub upkeep_rows: usize,
     pub thresholds: Thresholds,
@@ -89,6 +91,7 @@ impl Config {
             commit_permits_max: 2048,
             read_permits_max: 4096,
             upkeep_pause: Duration::from_millis(100),
+            expiry_pause: Duration::from_secs(60),
             upkeep_rows: 1024,
             thresholds: Thresholds::USUAL,
             audit_bytes: 1 << 30,

@@ -63,6 +63,7 @@ pub(crate) struct Coordinator {
     pub commits: parking_lot::Mutex<Commits>,
     pub exports: Exports,
     pub comparisons: Comparisons,
+    pub gateways: crate::tokens::Gateways,
     /// Each session that this reign has yet to hear from in full holds a share of it.
     pub inheritance: Weak<Inheritance>,
     pub took_over: Instant,

@@ -14,6 +14,7 @@
 //! | `takeover` | building a coordinator when this namenode is elected |
 //! | `requests`, `upkeep`, `charging` | what a coordinator does when asked and unasked, and counting that against a user's allowance |
 //! | `reading` | the parts of a query or a cache's listing that are the same at every namenode |
+//! | `tokens` | the rows of S3 keys and links |
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `folder_leases` | which machines cache which folders, and recalling those before a commit |
@@ -59,6 +60,7 @@ mod rights;
 mod sessions;
 mod silence;
 mod takeover;
+mod tokens;
 mod turns;
 mod txn_table;
 mod upkeep;

@@ -5,6 +5,7 @@
 //! | a user's | that user's, with the groups in the [registry], or else the key's | nobody |
 //! | the administrator's, a scheduler's | a superuser's | anybody who is not revoked |
 //! | a mount's | none | any registered user who is not revoked |
+//! | a gateway's | none | the maker of an S3 key or a link that it shows, within that [token's](tokens) scope, and never as a superuser |
 //! | a worker's | none | the submitter of a running job or script whose [`Warrant`] it shows |
 //!
 //! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
@@ -14,7 +15,7 @@ use pactfs_types::accounts::check_account_name;
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Format, FsPath, Identity, Role, User, check_name};
 
-use crate::registry;
+use crate::{registry, tokens};
 
 const GROUPS_MAX: usize = 1024;
 
@@ -35,6 +36,11 @@ pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Del
             registered.ok_or_else(|| Error::denied(format!("there is no user called {name:.80}")))
         }
         (Role::Worker | Role::Scheduler, Some(Delegation::Job(warrant))) => submitter_of(view, warrant),
+        // The screen of gateways' requests has checked its proof, its time and its scope. A session is opened later than that.
+        (Role::Gateway, Some(Delegation::Token(token))) => {
+            let row = tokens::get(view, token.id).filter(|row| !row.is_revoked).ok_or_else(Error::unknown_token)?;
+            Ok(User { superuser: false, ..own_rights(view, &row.maker).map_err(|_| Error::unknown_token())? })
+        }
         (_, Some(_)) => Err(may_not(peer)),
     }
 }

@@ -73,6 +73,7 @@ pub(crate) struct Session {
     pub role: Role,
     pub host: Option<String>,
     run_folder: Option<FsPath>,
+    pub token: Option<pactfs_types::tokens::TokenId>,
     usage: Arc<UserUsage>,
     state: Mutex<SessionState>,
     /// Held during a renewal, since what one costs depends on the one before it.
@@ -231,6 +232,7 @@ impl Sessions {
             role: row.role,
             host: row.host,
             run_folder: row.run_folder,
+            token: row.token,
             usage,
             state,
             renewing,
@@ -608,6 +610,7 @@ impl Session {
             silent_rounds: state.recorded_rounds,
             host: self.host.clone(),
             run_folder: self.run_folder.clone(),
+            token: self.token,
         };
         txn_table::put_session(draft, self.id, &row);
     }

@@ -136,6 +136,7 @@ impl Coordinator {
                 commits: Default::default(),
                 exports: Default::default(),
                 comparisons: Default::default(),
+                gateways: Default::default(),
                 filesystem,
                 foreign_datanodes: Default::default(),
                 inheritance: Arc::downgrade(&inheritance),

@@ -59,6 +59,9 @@ pub(crate) struct SessionRow {
     /// As `silent_quarters` in its marks, but in [rounds](crate::silence).
     #[serde(with = "Since::<7>")]
     pub silent_rounds: u32,
+    /// The S3 key with which a gateway has opened it.
+    #[serde(with = "Since::<8>")]
+    pub token: Option<pactfs_types::tokens::TokenId>,
 }
 
 /// Which of a session's transactions may still commit, unless they have an outcome.
@@ -357,6 +360,7 @@ mod tests {
         let txn = |seq| TxnId { session, seq };
         let row = SessionRow {
             run_folder: None,
+            token: None,
             silent_rounds: 0,
             opener: Bearer::of(&ada),
             first: None,

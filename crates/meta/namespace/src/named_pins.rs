@@ -64,6 +64,12 @@ impl Draft {
         is_there
     }
 
+    /// Has a snapshot that exists expire at this time instead.
+    pub fn shorten_snapshot(&mut self, pin: NamedSnapshot, expires_ms: u64) {
+        self.set_in_force(named_pin_key(&pin.name), &NamedSnapshot { expires_ms: Some(expires_ms), ..pin.clone() });
+        self.note_own_change(&pin.name);
+    }
+
     /// Makes a snapshot without a transaction, under a name that is free.
     pub(crate) fn add_snapshot(&mut self, pin: NamedSnapshot) {
         self.set_in_force(named_pin_key(&pin.name), &pin);

@@ -11,7 +11,7 @@ use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, R
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::namenodes::NamenodeChange;
-use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, accounts, block_manager};
+use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, accounts, block_manager, tokens};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
@@ -82,6 +82,11 @@ impl Client {
     /// an administrator. Every call is denied while there is no such user, or the user is revoked.
     pub fn acting_as(&self, name: &str) -> Self {
         Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Registered(name.to_owned()))))
+    }
+
+    /// The same for a gateway, with the rights of an S3 key or a link.
+    pub fn acting_by(&self, token: tokens::Token) -> Self {
+        Self::of(Login::new(self.login.plane.clone(), Some(Delegation::Token(token))))
     }
 
     /// The same for a worker, with the rights of a running job's submitter. The clients of all its jobs share one session.
@@ -206,6 +211,7 @@ impl Client {
                 | AcceptRollback { .. },
             )
             | Request::Accounts(ChangeUser { .. } | RevokeNode(_))
+            | Request::Tokens(tokens::Request::Add { .. } | tokens::Request::Revoke(_))
             | Request::Finalize(_)
             | Request::ChangeNamenodes(..) => {
                 self.check_run_lasts().await?;
@@ -216,6 +222,22 @@ impl Client {
                 self.login.cluster.ask(request).await
             }
             _ => self.login.cluster.ask(request).await,
+        }
+    }
+
+    /// Sends a request about S3 keys, links or gateways.
+    pub async fn request_tokens(&self, request: tokens::Request) -> Result<tokens::Response> {
+        match self.request(&Request::Tokens(request)).await? {
+            Response::Tokens(response) => Ok(response),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The gateways that the coordinator has heard from since it took over.
+    pub async fn gateways(&self) -> Result<Vec<tokens::GatewayInfo>> {
+        match self.request_tokens(tokens::Request::Gateways).await? {
+            tokens::Response::Gateways(gateways) => Ok(gateways),
+            _ => Err(unexpected()),
         }
     }
 

@@ -12,6 +12,7 @@ pub mod diff;
 mod fields;
 pub mod file_pins;
 pub mod files;
+mod guarded;
 pub mod lister;
 pub mod looks;
 pub mod open_files;

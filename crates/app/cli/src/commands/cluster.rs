@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use pactfs_client::CLUSTER_VARIABLE;
 use pactfs_cluster::{Blueprint, ClusterShape, LocalCluster};
+use pactfs_types::Role;
 
 use super::node::parse_accounts;
 use super::setup::LayoutFlags;
@@ -77,6 +78,9 @@ pub struct UpArgs {
     /// How many workers
     #[arg(long, value_name = "N", default_value_t = ClusterShape::default().workers)]
     workers: u32,
+    /// Also run a gateway, for S3 clients and links. A cluster that has none gets one
+    #[arg(long)]
+    gateway: bool,
     /// Tasks at once for each worker [default: its share of the cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     slots: Option<u32>,
@@ -130,6 +134,7 @@ impl UpArgs {
             racks,
             schedulers,
             workers,
+            gateway,
             slots,
             memory,
             task_accounts,
@@ -154,7 +159,10 @@ impl UpArgs {
                 dir.display()
             ));
         }
-        let cluster = LocalCluster::open_or_create(&dir, &std::env::current_exe()?, &settings)?;
+        let mut cluster = LocalCluster::open_or_create(&dir, &std::env::current_exe()?, &settings)?;
+        if gateway && cluster.blueprint().nodes_of(Role::Gateway).next().is_none() {
+            cluster.add(Role::Gateway, None)?;
+        }
         cluster.up()?;
         let (nodes, client_file) = (cluster.ps(), cluster.client_file());
         context.announce(&nodes, || {

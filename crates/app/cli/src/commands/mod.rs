@@ -12,6 +12,7 @@ mod dashboard;
 mod edit;
 mod figures;
 mod file;
+mod gateway;
 mod get;
 mod health;
 mod inspect;
@@ -32,6 +33,7 @@ mod rollback;
 mod run;
 mod schedules;
 mod setup;
+mod sharing;
 mod site;
 pub mod slurm;
 mod snapshot_diff;
@@ -123,6 +125,10 @@ pub enum Command {
     #[command(subcommand)]
     Snapshot(snapshots::SnapshotCommand),
     #[command(subcommand)]
+    Share(sharing::ShareCommand),
+    #[command(subcommand)]
+    S3Key(sharing::S3KeyCommand),
+    #[command(subcommand)]
     Backup(backup::BackupCommand),
     #[command(subcommand)]
     Txn(transactions::TxnCommand),
@@ -154,6 +160,8 @@ pub enum Command {
     User(users::UserCommand),
     #[command(flatten)]
     Serve(node::ServeCommand),
+    /// Run a gateway, which serves the filesystem to S3 clients and through links
+    Gateway(gateway::GatewayArgs),
     /// Measure, and check every answer; on a cluster of its own, unless --cluster is given
     Bench(bench::BenchArgs),
     /// Print the script that completes commands in a shell
@@ -175,6 +183,8 @@ impl Command {
             Self::Mount(mount) => mount.run(context),
             Self::Batch(batch) => batch.run(context),
             Self::Snapshot(snapshot) => snapshot.run(context),
+            Self::Share(share) => context.with_client(One, async |client| share.run(context, client).await),
+            Self::S3Key(key) => context.with_client(One, async |client| key.run(context, client).await),
             Self::Backup(backup) => backup.run(context),
             Self::Txn(txn) => context.with_client(One, async |client| txn.run(context, client).await),
             Self::Job(job) => crate::context::block_on(One, job.run(context)),
@@ -193,6 +203,7 @@ impl Command {
             Self::Node(node) => node.run(context),
             Self::User(user) => user.run(context),
             Self::Serve(serve) => serve.run(context),
+            Self::Gateway(gateway) => gateway.run(context),
             Self::Bench(_) => bench::hand_over(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -615,7 +615,7 @@ fn cannot_use(data: &Path) -> String {
     format!("cannot use {}", data.display())
 }
 
-fn cannot_listen(addr: &str) -> String {
+pub(super) fn cannot_listen(addr: &str) -> String {
     format!("cannot listen on {addr}; stop what holds it, or give --listen")
 }
 

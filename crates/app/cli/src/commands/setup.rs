@@ -195,8 +195,8 @@ Example:
 }
 
 fn node_role() -> impl TypedValueParser<Value = Role> {
-    const ROLES: [Role; 6] =
-        [Role::Namenode, Role::Arbiter, Role::Datanode, Role::Scheduler, Role::Worker, Role::Mount];
+    const ROLES: [Role; 7] =
+        [Role::Namenode, Role::Arbiter, Role::Datanode, Role::Scheduler, Role::Worker, Role::Gateway, Role::Mount];
     PossibleValuesParser::new(ROLES.map(Role::name))
         .map(|name| ROLES.into_iter().find(|role| role.name() == name).expect("only these are possible"))
 }
@@ -321,7 +321,7 @@ fn revoke(context: &Context, name: NodeName) -> Result<()> {
 }
 
 fn announce_change(context: &Context, blueprint: &Blueprint, node: &NodePlan, mut advice: String) -> Result<()> {
-    if !matches!(node.role, Role::Datanode | Role::Worker) {
+    if !matches!(node.role, Role::Datanode | Role::Worker | Role::Gateway) {
         advice += "Every node's file has changed. Hand them out, and restart the other nodes one at a time before \
             starting a new one. Users need new files too.";
     }

@@ -14,8 +14,8 @@ use serde_json::Value;
 use crate::support::{Cluster, small};
 
 /// These need FUSE or other people's programs, and have tests of their own.
-const RUN_ELSEWHERE: [&str; 4] =
-    ["guides/batch-scripts.md", "guides/mount.md", "guides/snakemake.md", "guides/spark.md"];
+const RUN_ELSEWHERE: [&str; 5] =
+    ["guides/batch-scripts.md", "guides/mount.md", "guides/sharing.md", "guides/snakemake.md", "guides/spark.md"];
 
 fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap()

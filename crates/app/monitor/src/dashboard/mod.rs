@@ -25,6 +25,7 @@ use pactfs_types::block_manager::{self, Space};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{self, OpenTransaction};
 use pactfs_types::datanode::DatanodeInfo;
+use pactfs_types::tokens::GatewayInfo;
 use pactfs_types::{Error, Identity, Result, User};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -66,6 +67,7 @@ struct LiveDetails {
     transactions: Vec<OpenTransaction>,
     scheduling: Option<SchedulerStatus>,
     scripts: Vec<ScriptStatus>,
+    gateways: Vec<GatewayInfo>,
 }
 
 /// An answer that all viewers share, and until when.
@@ -151,6 +153,7 @@ impl Dashboard {
             "scheduler": survey.scheduling.as_ref().map(|it| it.scheduler),
             "workers": survey.scheduling.as_ref().map(|it| &it.workers),
             "queues": survey.scheduling.as_ref().map(|it| &it.queues),
+            "gateways": survey.gateways,
             "jobs_running": running.len(),
             "jobs": jobs,
             "script_counts": survey.scheduling.as_ref().map(|it| it.scripts),
@@ -197,12 +200,13 @@ impl Dashboard {
     }
 
     async fn take_survey(&self) -> LiveDetails {
-        let (space, datanodes, transactions, scheduling, scripts) = tokio::join!(
+        let (space, datanodes, transactions, scheduling, scripts, gateways) = tokio::join!(
             self.client.request(&coordinator::Request::BlockManager(block_manager::Request::Space)),
             self.client.datanodes(),
             self.client.transactions(),
             self.jobs.scheduler_status(),
-            async { self.jobs.scripts().sample().await.unwrap_or_default() }
+            async { self.jobs.scripts().sample().await.unwrap_or_default() },
+            async { self.client.gateways().await.unwrap_or_default() }
         );
         let space = match space {
             Ok(coordinator::Response::BlockManager(block_manager::Response::Space(space))) => Some(space),
@@ -210,7 +214,7 @@ impl Dashboard {
         };
         let mut transactions = transactions.unwrap_or_default();
         transactions.sort_unstable_by_key(|open| Reverse(open.age_ms));
-        LiveDetails { space, datanodes: datanodes.ok(), transactions, scheduling: scheduling.ok(), scripts }
+        LiveDetails { space, datanodes: datanodes.ok(), transactions, scheduling: scheduling.ok(), scripts, gateways }
     }
 
     /// The latest first, and no more than any page shows.

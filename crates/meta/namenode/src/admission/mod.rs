@@ -66,7 +66,7 @@ impl Class {
             (ArrivalLane::Vital, Role::Namenode | Role::Datanode | Role::Scheduler, _) => Self::Liveness,
             (ArrivalLane::Vital, ..) if is_vital => Self::Liveness,
             (ArrivalLane::Vital, ..) => return Err(Error::denied("this connection is only for renewals and status")),
-            (_, Role::User | Role::Admin | Role::Mount, _) => Self::Person,
+            (_, Role::User | Role::Admin | Role::Mount | Role::Gateway, _) => Self::Person,
             (_, Role::Scheduler, _)
             | (_, _, Request::Execute(Execute { commit: true, .. } | Execute { start: Start::Granted(_), .. })) => {
                 Self::OpenWork

@@ -254,6 +254,9 @@ impl NamenodeState {
             Ok(()) if matches!(call.request, Request::Revocations { .. }) => {}
             Ok(()) => self.callers.note(&call.peer, || self.host.now()),
         }
+        if call.peer.role == Role::Gateway {
+            Box::pin(crate::requests::gateways::screen(self.coordinator().as_deref(), &call.request)).await?;
+        }
         self.count_call(&call.peer, &call.request, lane);
         let class = Class::of(call.peer.role, &call.request, lane)?;
         if self.coordinator.read().is_none() && call.request.suits_members() {

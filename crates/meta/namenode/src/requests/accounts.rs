@@ -138,7 +138,7 @@ impl Coordinator {
             )));
         }
         registry::revoke_node(draft, name, self.leadership.reign());
-        let keys = [Role::Scheduler, Role::Worker, Role::Mount].map(|role| Identity::new(role, &name));
+        let keys = [Role::Scheduler, Role::Worker, Role::Mount, Role::Gateway].map(|role| Identity::new(role, &name));
         let aborted = self.end_sessions(draft, |session| keys.iter().any(|key| session.was_opened_by(key)));
         Ok((Response::NodeRevoked, aborted))
     }
@@ -160,7 +160,7 @@ impl Coordinator {
     }
 
     /// Returns the transactions that end with them.
-    fn end_sessions(&self, draft: &mut Draft, is_meant: impl Fn(&Session) -> bool) -> Vec<TxnId> {
+    pub(super) fn end_sessions(&self, draft: &mut Draft, is_meant: impl Fn(&Session) -> bool) -> Vec<TxnId> {
         let sessions = self.sessions.all().into_iter().filter(|session| is_meant(session));
         sessions.flat_map(|session| self.remove_session(draft, session.id)).collect()
     }

@@ -141,7 +141,7 @@ impl Coordinator {
     }
 
     /// A transaction within the sequencer. It has a session's id to itself, and no session.
-    fn begin_within(&self, draft: &mut Draft, user: User, pin: &Pin) -> Transaction {
+    pub(super) fn begin_within(&self, draft: &mut Draft, user: User, pin: &Pin) -> Transaction {
         let id = TxnId { session: txn_table::new_session_id(draft), seq: 0 };
         Transaction::new(id, Arc::new(user), pin.snapshot.clone(), self.host.wall_clock().as_nanos() as i64)
     }

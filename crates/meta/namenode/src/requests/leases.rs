@@ -78,6 +78,7 @@ impl Coordinator {
             host,
             run_folder,
             silent_rounds: 0,
+            token: if let Some(Delegation::Token(token)) = as_user { Some(token.id) } else { None },
         };
         let id = txn_table::new_session_id(draft);
         txn_table::put_session(draft, id, &row);

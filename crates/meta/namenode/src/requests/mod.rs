@@ -12,6 +12,7 @@ mod file_leases;
 mod file_locks;
 mod file_pins;
 mod folder_leases;
+pub(crate) mod gateways;
 mod leases;
 mod namenodes;
 mod query;
@@ -19,6 +20,8 @@ mod quotas;
 mod retry;
 pub(crate) mod steps;
 mod tickets;
+mod tokens;
+mod uploads;
 
 use pactfs_net::Call;
 use pactfs_types::coordinator::{self as protocol, Executed, Refusal, Request, Response, TicketsWanted};
@@ -174,6 +177,7 @@ impl Coordinator {
             }
             Request::Backup(request) => Ok(Response::Backup(Box::new(self.serve_backup(peer, *request).await?))),
             Request::Accounts(request) => self.serve_accounts(peer, request).await.map(Response::Accounts),
+            Request::Tokens(request) => self.serve_tokens(peer, request).await.map(Response::Tokens),
             Request::ChangeNamenodes(change, version) => self.change_namenodes(peer, &change, version).await,
             Request::Query { .. }
             | Request::StoredNamenodes

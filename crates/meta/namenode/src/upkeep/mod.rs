@@ -69,6 +69,7 @@ impl Coordinator {
             }
             self.break_overdue_leases(round).await;
             self.sweep_locks(round).await;
+            self.end_sessions_of_expired_tokens().await;
             let (silent, mut others): (Vec<_>, Vec<_>) =
                 self.sessions.all().into_iter().partition(|session| session.add_silence(round, &self.config));
             others.retain(|session| session.unrecorded_silence(&self.config).is_some());

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_namespace::ReadView;
 use pactfs_replica::Deposed;
@@ -16,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::coordinator::Coordinator;
 use crate::txn_table::{self, ServedTime};
 
-const PAUSE: Duration = Duration::from_secs(60);
 const ENTRY_GAP_MS: u64 = 3600 * 1000;
 /// They reach back further than any snapshot lasts.
 const ENTRIES_MAX: usize = 10 * 24;
@@ -61,7 +59,8 @@ impl PositionCalendar {
 impl Coordinator {
     pub(crate) async fn expire_snapshots_forever(self: Arc<Self>) -> Result<(), Deposed> {
         loop {
-            self.host.sleep(PAUSE).await;
+            self.host.sleep(self.config.expiry_pause).await;
+            self.remove_abandoned_uploads().await;
             let (store, rows) = (self.store.clone(), self.config.upkeep_rows);
             let (now, wall_ms) = (self.served_time(), self.host.wall_clock().as_millis() as u64);
             let look = move || {

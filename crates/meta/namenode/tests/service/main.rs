@@ -3,6 +3,7 @@
 mod backpressure;
 mod rights;
 mod room;
+mod tokens;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -5,9 +5,10 @@ use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::config::check_copies;
 use pactfs_types::file_ranges::FileRanges;
-use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot};
+use pactfs_types::op::{AttributeChange, Kind, NOTE_BYTES_MAX, NamedSnapshot, OFFSITE_SNAPSHOT_PREFIX};
 use pactfs_types::quota::{Limit, Quota, QuotaSubject};
 use pactfs_types::site::SITE_SETTING;
+use pactfs_types::tokens::LINK_SNAPSHOT_PREFIX;
 use pactfs_types::{Error, Format, FsPath, InodeId, Result, check_name};
 
 use super::Transaction;
@@ -159,13 +160,13 @@ impl Transaction {
         if pactfs_types::metadata_backup::backup_of(name).is_some() && !self.user.superuser {
             return Err(Error::denied(format!("the name {name} is kept for a backup's snapshot; choose another")));
         }
-        let is_for_backup = name.starts_with(pactfs_types::op::OFFSITE_SNAPSHOT_PREFIX);
+        let may_be_left = [OFFSITE_SNAPSHOT_PREFIX, LINK_SNAPSHOT_PREFIX].iter().any(|it| name.starts_with(it));
         only_for.map(|user| check_name(user)).transpose()?;
         if self.read_snapshot(name)?.is_some() {
             return Err(Error::exists(format!("a snapshot named {name} exists already")));
         }
         let (owner, created_ms) = (self.user.name.clone(), u64::try_from(self.now_ns / 1_000_000).unwrap_or(0));
-        let expires_ms = (!self.user.superuser || is_for_backup).then_some(created_ms + USERS_SNAPSHOT_MS);
+        let expires_ms = (!self.user.superuser || may_be_left).then_some(created_ms + USERS_SNAPSHOT_MS);
         let (position, only_for) = (self.snapshot(), only_for.cloned());
         let pin =
             NamedSnapshot { name: name.to_owned(), position, owner, created_ms, expires_ms, only_for, schedule: None };

@@ -13,6 +13,7 @@
 mod attributes;
 pub(crate) mod census;
 mod changes;
+mod confinement;
 mod content;
 mod coverage;
 mod facts;
@@ -92,6 +93,8 @@ pub struct Transaction {
     failed_copy: Option<Box<Error>>,
     /// The file that is as good as open, because the running step has expected or overwritten it.
     expected: Option<InodeId>,
+    /// How many names of each path the running step has [confined](confinement).
+    confined_depth: usize,
     /// What the running step may still spend, or `None` once it has asked for more.
     work_left: Option<usize>,
     /// A copy of more extents has a [`Loan`] of them.
@@ -141,6 +144,7 @@ impl Transaction {
             is_beyond_limits: false,
             failed_copy: None,
             expected: None,
+            confined_depth: 0,
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
             rechecks_rights: false,

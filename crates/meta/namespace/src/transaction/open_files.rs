@@ -80,6 +80,13 @@ impl Transaction {
         Ok(())
     }
 
+    pub(super) fn expect_file(&mut self, path: &FsPath, inode: InodeId, version: FileVersion) -> Result<()> {
+        if self.resolve(path, Resolution::ThroughLinks)?.found()?.inode != inode {
+            return Err(Error::exists(format!("{path} has been replaced")));
+        }
+        self.expect_version(path, inode, Some(version))
+    }
+
     pub(super) fn expect_version(&mut self, path: &FsPath, file: InodeId, version: Option<FileVersion>) -> Result<()> {
         // A transaction's mount holds its files. It asks only whether commands have edited one, and tells no program a version.
         let fields = if version.is_none() || self.held.has(file) { Fields::Basic } else { Fields::All };

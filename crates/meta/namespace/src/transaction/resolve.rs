@@ -195,6 +195,7 @@ impl Transaction {
             }
             self.parents.searched(place.folder_id());
             if name == ".." {
+                self.check_climb_stays(&place)?;
                 let depth = place.ancestors.len() - 1;
                 if depth == 0 && is_under_site {
                     return Err(Error::not_found(format!("a link on {path} climbs above the site path")));
@@ -224,6 +225,7 @@ impl Transaction {
                         is_under_site = site.within(&target).is_some();
                     }
                     let target = link_destination(site.as_ref(), &target);
+                    self.check_link_stays(&place, target)?;
                     place.must_be_folder |= last && (target.ends_with('/') || target.ends_with("/."));
                     let parts = target.rsplit('/').filter(|part| !matches!(*part, "" | "."));
                     names.extend(parts.map(|part| Cow::Owned(part.to_owned())));

@@ -30,6 +30,7 @@ impl Transaction {
     pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
         let inodes_made = self.inodes_made;
         (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
+        self.confined_depth = 0;
         self.trace.begin_step();
         let mut answer_bytes = 0;
         self.reads.follows_lookup = is_making_by_mount(step);
@@ -141,6 +142,13 @@ impl Transaction {
             Op::Open { path, access, leases } => return self.open_handle(path, *access, *leases).map(Answer::Path),
             Op::ExpectOpen { path, inode, version } => {
                 return self.expect_open(path, *inode, *version).map(|()| Answer::Done);
+            }
+            Op::Confine { depth } => {
+                self.confined_depth = usize::from(*depth);
+                return Ok(Answer::Done);
+            }
+            Op::ExpectVersion { path, inode, version } => {
+                return self.expect_file(path, *inode, *version).map(|()| Answer::Done);
             }
             Op::Guard { path, guard } => return self.guard(path, *guard).map(|()| Answer::Done),
             Op::DescribeRows => return self.used_rows().map(|rows| Answer::Rows(rows.map(Box::new))),

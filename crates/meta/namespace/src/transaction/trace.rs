@@ -199,6 +199,7 @@ impl Trace {
             | Op::Hold { path }
             | Op::Open { path, .. }
             | Op::ExpectOpen { path, .. }
+            | Op::ExpectVersion { path, .. }
             | Op::Guard { path, .. }
             | Op::HoldFolder { path }
             | Op::Find { seen_at: path, .. }
@@ -210,6 +211,7 @@ impl Trace {
                 Access::new(Action::Inspect)
             }
             Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
+            Op::Confine { .. } => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. }
