@@ -103,7 +103,8 @@ def fill(system: System, small: dict[str, bytes]) -> None:
         replies = threads.map(lambda key: fetch(system.url("put_object", Key=key), "PUT", body=small[key]), small)
         assert all(reply.status == 200 for reply in replies)
     for key in random.sample(sorted(small), 100):
-        assert fetch(system.url("get_object", Key=key)).body == small[key]
+        reply = fetch(system.url("get_object", Key=key))
+        assert reply.body == small[key], (system.name, reply)
 
 
 def hammer(urls: list[str], connections: int) -> tuple[float, float]:
