@@ -88,6 +88,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [starting-a-task](starting-a-task.md) | What does a task pay to start, and to call `pactfs`? |
 | [courier](courier.md) | Can a task call `pactfs` without starting it? |
 | [block-cache](block-cache.md) | Is it worth keeping the blocks to which small reads return? |
+| [member-reads](member-reads.md) | How can every name-replica answer a query, and still be strictly serializable? |
+| [file-maps](file-maps.md) | How do a patch task's reads need no namenode, and show nothing that was overwritten? |
 | [hot-files](hot-files.md) | What does a task that patches a file, or scatters small ones, wait for, and which round trips can go? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |

@@ -30,7 +30,7 @@ To see what could be won, a trial build answered patch tasks' reads with zeros a
 | [Cache blocks](block-cache.md) | It saves fetching and not locating. And tickets now name byte ranges, so a read's ticket no longer opens its block. |
 | **Cache the file's bytes, and drop those that are overwritten** | It saves both trips, and needs no tickets once the bytes are there. |
 
-The coordinator keeps an [invalidation log](../crates/meta/namespace/src/sequencer/overwrites.rs) of the ranges that its last 4,096 changes to files overwrote. A transaction asks once for each file what has been overwritten
+The coordinator keeps an invalidation log (until [file maps](file-maps.md) replaced it) of the ranges that its last 4,096 changes to files overwrote. A transaction asks once for each file what has been overwritten
 since the cache last heard, in place of its first locate. Asking by scanning the extents' versions would need no log, and would survive a failover, but costs in proportion to the file (reasoned).
 
 **What made it small** is that side reads had done the hard part. A cached read is a read of the bare snapshot, so it is allowed by the same rule and validated by the same `HasRead`.

@@ -8,6 +8,7 @@ mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
 mod leases;
+mod maps;
 mod member_reads;
 mod memory;
 mod open_files;

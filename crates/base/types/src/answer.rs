@@ -1,7 +1,6 @@
 //! What the [operations](crate::op) of a transaction answer.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,7 @@ use crate::open_files::FileVersion;
 use crate::quota::{FolderQuotaReport, TreeTotals};
 use crate::schedules::Schedules;
 use crate::snapshots::ChangedInodes;
-use crate::ticket::{Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
+use crate::ticket::{BaseId, Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
 use crate::used_rows::{BytesVersion, Occupant, UsedRows};
 use crate::{BlockId, Error, FsPath, InodeId, NodeName, Position, Result, TxnId};
 
@@ -30,7 +29,8 @@ pub enum Answer {
     Note(Bytes),
     Snapshots(Vec<NamedSnapshot>),
     Path(FsPath),
-    Revalidation(Revalidation),
+    /// Nothing, if the file has no base, or one of too many extents.
+    Map(Option<Box<FileMap>>),
     Xattrs(Xattrs),
     /// Nothing, if they are too many.
     Rows(Option<Box<UsedRows>>),
@@ -46,19 +46,32 @@ pub enum Answer {
     Paths(Vec<FsPath>),
 }
 
-/// A file as the snapshot has it, without the transaction's own writes. This is for caches, and is not validated at
-/// commit.
+/// A file as the snapshot has it, without the transaction's own writes. With this a client finds bytes by itself: any that
+/// lies below `size`, in a page that is not patched, and in an extent of the base. `file_map.rs` has its methods.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revalidation {
-    pub inode: InodeId,
+pub struct FileMap {
+    pub base: BaseId,
     pub size: u64,
-    /// The position that was asked about, or a later one if the coordinator cannot tell so far back.
-    pub after: Position,
-    /// Every byte that the file had at any position since `after`, and that was overwritten or cut off up to the
-    /// snapshot.
-    pub overwritten: Vec<Range<u64>>,
-    /// As in [`Located`].
-    pub is_writable: bool,
+    pub page_bytes: u64,
+    /// As in a [`PagesTicket`](crate::ticket::PagesTicket), for the whole file.
+    pub patched: Bytes,
+    /// It is left out if the client has it already.
+    pub layout: Option<BaseLayout>,
+    /// The namespace leaves these two empty, and the coordinator fills them in before it answers.
+    pub terms: Option<(Bearer, Validity)>,
+    /// The signature of the ticket for each stretch of the file.
+    pub ticket_macs: Vec<[u8; 16]>,
+}
+
+/// Where all the bytes of a base are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseLayout {
+    /// In order.
+    pub extents: Vec<Extent>,
+    /// They have no tickets.
+    pub blocks: Vec<LocatedBlock>,
+    /// The signature of each extent's [proof](crate::ticket::ExtentProof).
+    pub proof_macs: Vec<[u8; 16]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

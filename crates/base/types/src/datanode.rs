@@ -8,7 +8,7 @@ use crate::checksum::{BlockSum, Chunk};
 use crate::coding::Fragment;
 use crate::format::Since;
 use crate::history::CommitMark;
-use crate::ticket::{Claim, ReadTicket, Receipt, Signed, WriteTicket};
+use crate::ticket::{Claim, ExtentProof, PagesTicket, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
 
 /// The most bytes of a block in one `Put`. A larger block goes in parts, at multiples of this.
@@ -233,6 +233,8 @@ pub enum ReadPermit {
     Reader(Vec<Signed<ReadTicket>>),
     /// Whoever may write a block may read it back, to store a lost copy again before commit.
     Writer(Signed<WriteTicket>),
+    /// From a [map of a file](crate::op::FileMap). As for `Reader`, the bytes that it does not show are sent as zeros.
+    Mapped(Box<(Signed<ExtentProof>, Signed<PagesTicket>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ pub mod datanode;
 pub mod delegation;
 mod error;
 pub mod figures;
+pub mod file_map;
 pub mod file_pins;
 pub mod file_ranges;
 pub mod folder_leases;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::answer::{
-    Answer, Entry, Extent, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Revalidation, Stat, Xattrs,
+    Answer, BaseLayout, Entry, Extent, FileMap, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Stat,
+    Xattrs,
 };
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
@@ -19,6 +20,7 @@ use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::schedules::Cadence;
 use crate::snapshots::ChangeCursor;
+use crate::ticket::BaseId;
 pub use crate::used_rows::NOTE_BYTES_MAX;
 use crate::used_rows::NoteOfRows;
 use crate::{Error, FsPath, InodeId, Position, Result, TaskLabel};
@@ -203,12 +205,12 @@ pub enum Op {
         replaced: Option<FsPath>,
         transient: Vec<String>,
     },
-    /// For a client that holds some of a file's bytes as they were at `since`: says which of them the snapshot no
-    /// longer has. It takes the right to read the file, and reads the path alone. The client's later `HasRead`s say
-    /// what it used.
-    Revalidate {
+    /// Gives a [`FileMap`], unless the file's base has more than `extents_max` extents and is not the `known` one. It takes the
+    /// right to read the file, and reads the path alone. The client's later `HasRead`s say what it used.
+    Map {
         path: FsPath,
-        since: Position,
+        known: Option<BaseId>,
+        extents_max: u32,
     },
 
     /// Makes a FIFO or a socket. Only its name and attributes are stored: what passes through it stays on one machine.
@@ -417,7 +419,7 @@ impl Op {
                 | Self::ExpectUnchangedSince { .. }
                 | Self::Hold { .. }
                 | Self::HoldFolder { .. }
-                | Self::Revalidate { .. }
+                | Self::Map { .. }
                 | Self::ReadXattrs { .. }
                 | Self::CheckRights { .. }
                 | Self::Open { .. }

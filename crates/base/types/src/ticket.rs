@@ -7,11 +7,12 @@
 use std::fmt;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::BlockSum;
 use crate::history::{CommitMark, HistoryMark};
-use crate::{BlockId, CopyId, Incarnation, NodeName, Reign, wire};
+use crate::{BlockId, CopyId, Incarnation, InodeId, NodeName, Position, Reign, wire};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Key(#[serde(with = "hex")] pub [u8; 32]);
@@ -118,6 +119,64 @@ pub struct ReadTicket {
     pub validity: Validity,
 }
 
+/// Names a file's *base*: its extents, without the patches that lie over them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseId {
+    pub file: InodeId,
+    /// The last batch that changed those extents.
+    pub changed: Position,
+}
+
+/// Says that a range of a block is an extent of a base. It names no bearer and lets nobody read, so one copy serves all of a
+/// client's users and transactions. A reader shows it with a [`PagesTicket`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentProof {
+    pub base: BaseId,
+    /// Namenodes that were rolled back may give the same id to another base, but only in another reign.
+    pub reign: Reign,
+    pub file_offset: u64,
+    pub block: BlockId,
+    pub range: Range<u32>,
+}
+
+/// Lets its bearer read those bytes of a base that lie in `range`, and in no page that a patch has changed. So it shows
+/// nothing that the bearer's snapshot has overwritten or cut off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PagesTicket {
+    pub base: BaseId,
+    /// By offsets in the file. It begins with a page.
+    pub range: Range<u64>,
+    pub page_bytes: u64,
+    /// The range's page `n` is patched if bit `n % 8` of byte `n / 8` is set. Pages beyond these are clean.
+    pub patched: Bytes,
+    pub bearer: Bearer,
+    pub validity: Validity,
+}
+
+impl PagesTicket {
+    /// The parts of `wanted` that it shows of that extent, in order. All are by offsets in the block.
+    pub fn readable(&self, extent: &ExtentProof, wanted: Range<u32>) -> Vec<Range<u32>> {
+        let in_file = |at: u32| {
+            extent.file_offset + u64::from(at.clamp(extent.range.start, extent.range.end) - extent.range.start)
+        };
+        let in_block = |at: u64| extent.range.start + (at - extent.file_offset) as u32;
+        let (mut at, end) = (in_file(wanted.start).max(self.range.start), in_file(wanted.end).min(self.range.end));
+        let mut parts = Vec::<Range<u32>>::new();
+        while at < end && (extent.base, extent.reign) == (self.base, self.validity.reign) {
+            let page = (at - self.range.start) / self.page_bytes;
+            let bits = self.patched.get((page / 8) as usize);
+            let next = if bits.is_some() { end.min(self.range.start + (page + 1) * self.page_bytes) } else { end };
+            match parts.last_mut() {
+                _ if bits.is_some_and(|bits| bits >> (page % 8) & 1 == 1) => {}
+                Some(last) if last.end == in_block(at) => last.end = in_block(next),
+                _ => parts.push(in_block(at)..in_block(next)),
+            }
+            at = next;
+        }
+        parts
+    }
+}
+
 /// A datanode's word, given after fsync, that it holds a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -152,6 +211,14 @@ impl Claim for WriteTicket {
 
 impl Claim for ReadTicket {
     const KIND: &'static str = "read";
+}
+
+impl Claim for ExtentProof {
+    const KIND: &'static str = "extent";
+}
+
+impl Claim for PagesTicket {
+    const KIND: &'static str = "pages";
 }
 
 impl Claim for Receipt {

@@ -80,7 +80,7 @@ impl PassingService {
             return Err(Refusal::Invalid(format!("{bytes} bytes at {offset} cannot be passed on")));
         }
         let admitted = self.gate.admit_read(asked, bearer, self.host.now())?;
-        let is_whole = matches!(asked.permit, ReadPermit::Reader(_)) && admitted.chunks_to_redact() == 0;
+        let is_whole = !matches!(asked.permit, ReadPermit::Writer(_)) && admitted.chunks_to_redact() == 0;
         if is_whole { Ok((admitted.block, admitted.range)) } else { Err(Refusal::BadTicket) }
     }
 

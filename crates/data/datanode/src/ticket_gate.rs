@@ -176,6 +176,13 @@ impl TicketGate {
         let tickets = match &asked.permit {
             ReadPermit::Reader(tickets) => tickets,
             ReadPermit::Writer(ticket) => return Ok(Admitted::whole(self.admit_owner(ticket, bearer, now)?, range)),
+            ReadPermit::Mapped(permit) => {
+                let ticket = self.key.verify(&permit.1).filter(|ticket| ticket.bearer == bearer);
+                let (extent, ticket) = self.key.verify(&permit.0).zip(ticket).ok_or(Refusal::BadTicket)?;
+                self.state.lock().admit(ticket.validity, now)?;
+                let readable = RangeSet::from_iter(ticket.readable(extent, range.clone()));
+                return Admitted::only(extent.block, range, &readable);
+            }
         };
         let block = tickets.first().ok_or(Refusal::BadTicket)?.claim.block;
         let mut readable = RangeSet::new();

@@ -127,7 +127,6 @@ impl Draft {
         let quotas = transaction.writes.rows.rows.range(Key::new(Table::Quota).all());
         quotas.for_each(|(key, _)| self.note_quota_changed(&subject_of(key)));
         self.note_author(transaction, &merge);
-        files.into_iter().for_each(|(file, change)| self.overwrites.note(self.position(), file, change.holes));
         self.note_pin_changes(pins);
         Ok(())
     }

@@ -55,7 +55,6 @@ pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
 pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
 pub use sequencer::folding::{FoldStep, Gathering, PatchedFile};
 pub use sequencer::garbage::Garbage;
-pub use sequencer::overwrites::Overwrites;
 pub use sequencer::{Draft, Sequencer, Thresholds};
 pub use shedding::Sheddable;
 pub use transaction::{Contested, Coverage, NamedBlock, RowHash, Trace, Transaction, answer_bytes};

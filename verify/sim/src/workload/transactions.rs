@@ -41,6 +41,7 @@ impl FileUser<'_> {
         let World { dice, knobs, is_winding_down, .. } = self.world;
         while !is_winding_down.load(Relaxed) {
             let result = match dice.below(20) {
+                _ if only_patches && dice.percent(40) => self.patch_pages().await,
                 _ if only_patches => self.patch().await,
                 0..7 => self.write_at_once().await,
                 7..11 => self.read_and_write().await,
@@ -122,6 +123,27 @@ impl FileUser<'_> {
             self.dawdle(10).await;
         }
         self.world.check_commit(txn, Vec::new()).await
+    }
+
+    /// The same over a file of several pages, where the patches leave most pages clean, so that its map serves most reads.
+    async fn patch_pages(&self) -> Result<()> {
+        let (dice, txn) = (&self.world.dice, Recorder::begin(&self.world.history, &self.client, None).await?);
+        let (file, offset) = (self.path(&FILES[..1]), || dice.below(8) as u64 * 4096 + dice.pick(&[0, 20, 4080]));
+        let write = |at, bytes| {
+            let data = ModelData((0..bytes).map(|_| dice.roll() as u8).collect());
+            ModelEdit::Write { file: file.clone(), at: WriteAt::Offset(at), data }
+        };
+        if dice.percent(15) {
+            let emptied = ModelEdit::Truncate { file: file.clone(), size: 0 };
+            return self.world.check_commit(txn, vec![write(0, 1), emptied, write(0, 8 * 4096)]).await;
+        }
+        for _ in 0..dice.within(2..=10) {
+            _ = txn.ask(Question::Read { file: file.clone(), offset: offset(), length: dice.spread(1..=40) }).await?;
+            self.dawdle(3).await;
+        }
+        let start = offset();
+        let writes = (0..dice.pick(&[0, 1, 4, 4])).map(|number| write(start + 6 * number, 5));
+        self.world.check_commit(txn, writes.collect()).await
     }
 
     /// Keeps one file in its client's cache, while everybody changes it.

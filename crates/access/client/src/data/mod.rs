@@ -22,6 +22,7 @@ pub mod folder_view;
 pub mod folders;
 pub mod gathering;
 pub mod locations;
+pub mod maps;
 pub mod own_blocks;
 pub mod pending_step;
 pub mod plane;

@@ -15,6 +15,7 @@ use super::folders::holder::FolderCache;
 use super::folders::pieces::Pieces;
 use super::folders::small_files::SmallFiles;
 use super::gathering::StreamBudget;
+use super::maps::Layouts;
 use super::runs::Runs;
 use super::side_reads::SideReader;
 use super::stranded::StrandedReads;
@@ -30,6 +31,7 @@ pub struct DataPlane {
     pub small_uploads: CongestionWindow,
     pub codec: Codec,
     pub cache: Cache,
+    pub layouts: Layouts,
     pub leased_folders: Arc<FolderCache>,
     pub small_files: SmallFiles,
     pub pieces: Pieces,
@@ -51,6 +53,7 @@ impl DataPlane {
             small_uploads: CongestionWindow::new(),
             codec: Codec::new(host.clone(), options.compress),
             cache: Cache::new(host.clone(), options.cache_bytes_max),
+            layouts: Layouts::default(),
             leased_folders: FolderCache::new(cluster.clone(), None),
             small_files: SmallFiles::new(options.small_files_bytes_max),
             pieces: Pieces::new(options.small_files_bytes_max.into()),

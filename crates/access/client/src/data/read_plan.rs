@@ -26,8 +26,21 @@ pub fn out_of_reach(FileRange { path, .. }: &FileRange, miss: &BlockMiss) -> Err
 
 /// All of a range, if a copy is where `located` says.
 pub async fn read_as_located(plane: &DataPlane, range: &FileRange, located: Located) -> Result<Option<Portion>> {
+    read_as_permitted(plane, range, located, None).await
+}
+
+/// The same, with a `permit` that takes the place of the blocks' own tickets.
+pub async fn read_as_permitted(
+    plane: &DataPlane,
+    range: &FileRange,
+    located: Located,
+    permit: Option<ReadPermit>,
+) -> Result<Option<Portion>> {
     let mut plan = ReadPlan::new(ROUND_BYTES_MAX);
     plan.add(range, Ok(vec![Answer::Located(located)]), None).await?;
+    if let Some(permit) = permit {
+        plan.sources.values_mut().for_each(|source| source.permit = permit.clone());
+    }
     Ok(plan.carry_out(plane, &mut Kept::default()).await?.pop().and_then(Result::ok))
 }
 

@@ -162,7 +162,7 @@ fn answer_bytes_max(op: &Op) -> usize {
         | Op::ChangedSince { .. }
         | Op::ListSnapshots
         | Op::ListFolderQuotas
-        | Op::Revalidate { .. } => PAGE_BYTES_MAX,
+        | Op::Map { .. } => PAGE_BYTES_MAX,
         Op::ReadNote { .. } => NOTE_BYTES_MAX,
         // A link's target, the path in an error, or extended attributes.
         _ => 8 << 10,

@@ -237,6 +237,12 @@ fn check_allowed(op: &Op) -> Result<()> {
             "{to} cannot be copied from a snapshot inside another process's transaction"
         )));
     }
+    if let Op::Map { path, .. } = op {
+        // Its tickets would carry the owner's identity.
+        return Err(Error::invalid(format!(
+            "{path} can be read, but not mapped, inside another process's transaction"
+        )));
+    }
     if let Op::Open { path, .. } = op {
         // What is done through a handle would leave no trace of its path for a job to be judged by.
         return Err(Error::invalid(format!(

@@ -65,8 +65,7 @@ impl DeferredWrites {
 
     pub fn confirm(&mut self, trial: Trial, answers: &[Answer]) {
         let is_writable = match answers {
-            [Answer::Located(located)] => located.is_writable,
-            [Answer::Revalidation(revalidation)] => revalidation.is_writable,
+            [Answer::Located(located), ..] => located.is_writable,
             _ => true,
         };
         match trial {
@@ -82,7 +81,7 @@ impl DeferredWrites {
 
 fn file_read_by(steps: &[Step]) -> Option<&FsPath> {
     let [step] = steps else { return None };
-    let [Op::Locate { path, .. } | Op::Revalidate { path, .. }] = &step[..] else { return None };
+    let ([Op::Locate { path, .. }] | [Op::Locate { path, .. }, Op::Map { .. }]) = &step[..] else { return None };
     Some(path)
 }
 

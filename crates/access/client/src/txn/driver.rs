@@ -7,7 +7,7 @@
 mod coalescing;
 mod sending;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,15 +18,15 @@ use pactfs_types::coordinator::{Grant, Held, Outcome, Request, Start, Watch};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Answer, Op, Piece, Step, StepResult};
 use pactfs_types::ticket::Signed;
-use pactfs_types::{Error, ErrorKind, FsPath, Position, Reign, Result, TxnId, wire};
+use pactfs_types::{Error, ErrorKind, Position, Reign, Result, TxnId, wire};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::deferred_writes::{DeferredWrites, Prediction};
 use super::footprint::WriteFootprint;
 use super::request_log::RequestLog;
-use crate::data::cache::CachedVersion;
 use crate::data::locations::Locations;
+use crate::data::maps::TxnMaps;
 use crate::data::own_blocks::{BlockNeed, OwnBlocks, StreamPlace};
 use crate::data::pending_step::PendingStep;
 use crate::data::plane::DataPlane;
@@ -64,8 +64,7 @@ pub struct Driver {
     pub blocks: Arc<OwnBlocks>,
     /// What a worker shows with its steps and its side reads.
     pub warrant: Option<Warrant>,
-    /// The files that it has revalidated for the cache. One that cannot be cached has no version.
-    pub revalidated: Mutex<BTreeMap<FsPath, Option<CachedVersion>>>,
+    pub maps: TxnMaps,
     /// Only a reader uses these, since all of a region counts as read.
     pub locations: Locations,
     /// That of its login, if that has one.
@@ -149,7 +148,7 @@ impl Driver {
             plane,
             blocks,
             warrant,
-            revalidated: Mutex::default(),
+            maps: TxnMaps::default(),
             locations: Locations::new(MISSES_BEFORE_LOCATING),
             commit_check: OnceLock::new(),
             on_end: Box::new(on_end),
@@ -272,11 +271,16 @@ impl Driver {
 
     /// Runs a `Locate` for each range.
     pub async fn locate(self: &Arc<Self>, ranges: Vec<FileRange>) -> Result<Vec<StepResult>> {
-        let cluster = &self.cluster;
-        let (asked_at, length) = (cluster.host.now(), ranges.first().map_or(0, |range| range.length));
-        let results = self.run(ranges.into_iter().map(locate_step).collect()).await?;
+        let length = ranges.first().map_or(0, |range| range.length);
+        self.run_locating(ranges.into_iter().map(locate_step).collect(), length).await
+    }
+
+    /// Runs steps of which the first begins with a `Locate` of `length` bytes.
+    pub async fn run_locating(self: &Arc<Self>, steps: Vec<Step>, length: u64) -> Result<Vec<StepResult>> {
+        let asked_at = self.cluster.host.now();
+        let results = self.run(steps).await?;
         let expects_side_reads = match results.first().map(Result::as_deref) {
-            Some(Ok([Answer::Located(located)])) => {
+            Some(Ok([Answer::Located(located), ..])) => {
                 self.plane.side_reader.keep_ticket_of(asked_at, located);
                 located.is_solid(length) && located.blocks.iter().all(|block| block.id.txn != self.id)
             }
@@ -291,18 +295,8 @@ impl Driver {
         self.state.lock().allows_side_read(range)
     }
 
-    /// Whether paths still lead where they do on the bare snapshot.
-    pub fn keeps_paths(&self) -> bool {
-        self.state.lock().footprint.keeps_paths()
-    }
-
     pub fn is_plain(&self) -> bool {
         self.state.lock().footprint.is_plain()
-    }
-
-    /// Lets the next short read try a side read first.
-    pub fn expect_side_reads(&self) {
-        self.state.lock().footprint.expects_side_reads = true;
     }
 
     pub fn grant_for_side_read(&self, range: &FileRange) -> Option<Signed<Grant>> {

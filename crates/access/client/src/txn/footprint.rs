@@ -1,6 +1,6 @@
 //! A conservative summary of a transaction's write set, so that it always reads its own writes.
 //!
-//! The cache and [side reads](crate::data::side_reads) know only the snapshot, and none of the transaction's changes.
+//! [Maps](crate::data::maps) and [side reads](crate::data::side_reads) know only the snapshot, and none of the transaction's changes.
 //! So they may serve only a read that those changes cannot have affected.
 
 use pactfs_types::FsPath;
@@ -54,7 +54,7 @@ impl WriteFootprint {
             let is_made = |file: &FsPath| step.iter().any(|op| matches!(op, Op::Create { path, .. } if path == file));
             let is_plain = |op: &Op| match op {
                 Op::SetAttributes { path, .. } => is_made(path),
-                Op::Stat { .. } | Op::StatFields { .. } | Op::Locate { .. } | Op::Revalidate { .. } => true,
+                Op::Stat { .. } | Op::StatFields { .. } | Op::Locate { .. } | Op::Map { .. } => true,
                 Op::Mkdir { .. } | Op::Create { .. } | Op::Write { .. } | Op::Truncate { .. } => true,
                 _ => false,
             };
@@ -65,10 +65,6 @@ impl WriteFootprint {
 
     pub fn is_plain(&self) -> bool {
         !self.is_intricate && self.op_count <= PLAIN_OPS_MAX
-    }
-
-    pub fn keeps_paths(&self) -> bool {
-        !self.has_changed_paths
     }
 
     pub fn allows(&self, range: &FileRange) -> bool {

@@ -58,7 +58,7 @@ pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Ve
     if let [range] = ranges
         && let Some(portion) = try_short_read(driver, range).await.map_err(|error| driver.met_reading(error))?
     {
-        return Ok(vec![Ok(portion)]);
+        return Ok(vec![portion]);
     }
     locate_and_fetch(driver, ranges).await
 }

@@ -1,56 +1,114 @@
 //! The fast path for a transaction's short reads, which spares the coordinator.
 //!
-//! It tries the [cache](crate::data::cache), then for a reader the [cached locations](crate::data::locations), and then
+//! It tries the file's [map](crate::data::maps), then for a reader the [cached locations](crate::data::locations), and then
 //! a [side read](crate::data::side_reads). If anything goes wrong here, the read is made in the ordinary way.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
-use pactfs_types::coordinator::{Grant, ReadGrant};
-use pactfs_types::delegation::Warrant;
-use pactfs_types::op::{Answer, Extent, Located, Op, ReadVersion};
-use pactfs_types::ticket::Signed;
-use pactfs_types::{FsPath, Result, checksum};
+use pactfs_types::coordinator::ReadGrant;
+use pactfs_types::op::{Answer, Located, Op};
+use pactfs_types::{FsPath, Result};
 
 use super::driver::Driver;
-use crate::data::cache::{Cache, CacheLookup, CachedVersion, Fill};
+use crate::data::cache::{CacheLookup, Fill};
+use crate::data::maps::{MapLookup, MappedRange};
 use crate::data::plane::DataPlane;
-use crate::data::range::{FileRange, Portion, concatenate};
-use crate::data::read_plan::read_as_located;
+use crate::data::range::{FileRange, Portion, concatenate, locate_step};
+use crate::data::read_plan::{read_as_located, read_as_permitted};
+use crate::link::errors::unexpected;
 
-const FILES_MAX: usize = 64;
-/// A fill leaves out a block of which it would have to fetch more than this many times what it keeps.
-const FETCHED_PER_KEPT_MAX: u64 = 4;
-
-pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<Option<Portion>> {
-    let plane = &driver.plane;
-    if Cache::suits(range) && driver.is_untouched(range) {
-        let cached = version(driver, &range.path).await?;
-        match plane.cache.read(range, cached) {
-            CacheLookup::Hit(bytes) if driver.note_side_read(range) => {
-                let version = cached.map(|cached| ReadVersion::unedited(cached.inode));
-                return Ok(Some(Portion { parts: vec![bytes], finished: true, version }));
-            }
-            CacheLookup::Hit(_) | CacheLookup::Miss => {}
-            CacheLookup::Fill(fill) => {
-                let filling =
-                    driver.grant().map(|grant| fetch_region(plane.clone(), grant, driver.warrant.clone(), fill));
-                filling.into_iter().for_each(|filling| driver.cluster.host.detach(filling));
+/// The inner error is the coordinator's refusal of this read.
+pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<Option<Result<Portion>>> {
+    let (plane, cluster) = (&driver.plane, &driver.cluster);
+    if !driver.is_untouched(range) {
+        return Ok(None);
+    }
+    match driver.maps.look_up(&range.path, cluster.host.now(), cluster.coordinator.reign()) {
+        MapLookup::Due(extents_max) => return read_and_map(driver, range, extents_max).await,
+        MapLookup::Found(map) => {
+            if let Some(mapped) = map.find(range).filter(|_| driver.note_side_read(range)) {
+                return Ok(read_mapped(driver, &range.path, mapped).await?.map(Ok));
             }
         }
+        MapLookup::Unmapped => {}
     }
     if let Some(located) = locate_for_reader(driver, range).await? {
         let portion = read_as_located(plane, range, located).await?;
         if portion.is_none() {
             driver.locations.forget().await;
         }
-        return Ok(portion);
+        return Ok(portion.map(Ok));
     }
     let Some(grant) = driver.grant_for_side_read(range) else { return Ok(None) };
     match plane.side_reader.locate(ReadGrant::Transaction(grant), driver.warrant.clone(), range).await {
-        Some(located) if driver.note_side_read(range) => read_as_located(plane, range, located).await,
+        Some(located) if driver.note_side_read(range) => Ok(read_as_located(plane, range, located).await?.map(Ok)),
         _ => Ok(None),
+    }
+}
+
+/// Has the coordinator locate `range`, and give the file's map in the same answer.
+async fn read_and_map(driver: &Arc<Driver>, range: &FileRange, extents_max: u32) -> Result<Option<Result<Portion>>> {
+    let (plane, path, asked_at) = (&driver.plane, &range.path, driver.cluster.host.now());
+    let known = plane.layouts.likely(path, asked_at, driver.cluster.coordinator.reign());
+    let mut step = locate_step(range.clone());
+    step.push(Op::Map { path: path.clone(), known: known.as_ref().map(|known| known.base), extents_max });
+    let answers = match driver.run_locating(vec![step], range.length).await?.pop().ok_or_else(unexpected)? {
+        Ok(answers) => answers,
+        Err(refusal) => return Ok(Some(Err(refusal))),
+    };
+    let Ok([Answer::Located(located), Answer::Map(map)]) = <[Answer; 2]>::try_from(answers) else {
+        return Err(unexpected());
+    };
+    // If another caller has changed a name meanwhile, the map may be of another file.
+    if driver.is_untouched(range)
+        && let Some(map) = map.and_then(|map| plane.layouts.join(path, *map, known, asked_at)).map(Arc::new)
+    {
+        driver.maps.keep(path, asked_at, map.clone());
+        if let Some(portion) = map.find(range).and_then(|mapped| read_cached(plane, path, &mapped)) {
+            return Ok(Some(Ok(Portion { version: Some(located.version), ..portion })));
+        }
+    }
+    if located.blocks.iter().any(|block| block.id.txn == driver.id) {
+        return Ok(None);
+    }
+    Ok(read_as_located(plane, range, located).await?.map(Ok))
+}
+
+async fn read_mapped(driver: &Driver, path: &FsPath, mapped: MappedRange) -> Result<Option<Portion>> {
+    if let Some(portion) = read_cached(&driver.plane, path, &mapped) {
+        return Ok(Some(portion));
+    }
+    let parts = [mapped.range.clone()];
+    let (range, located, permit) = mapped.into_plan(path, &parts);
+    let portion = read_as_permitted(&driver.plane, &range, located, Some(permit)).await?;
+    if portion.is_none() {
+        driver.plane.layouts.forget(path);
+        driver.maps.forget(path);
+    }
+    Ok(portion)
+}
+
+fn read_cached(plane: &Arc<DataPlane>, path: &FsPath, mapped: &MappedRange) -> Option<Portion> {
+    match plane.cache.read(mapped.version().inode, mapped.block.id, &mapped.range) {
+        CacheLookup::Hit(bytes) => {
+            return Some(Portion { parts: vec![bytes], finished: true, version: Some(mapped.version()) });
+        }
+        CacheLookup::Miss => {}
+        CacheLookup::Fill(fill) => {
+            plane.cluster.host.detach(fetch_region(plane.clone(), path.clone(), mapped.clone(), fill))
+        }
+    }
+    None
+}
+
+/// It is no part of the transaction's reads, since nobody has seen these bytes yet.
+async fn fetch_region(plane: Arc<DataPlane>, path: FsPath, mapped: MappedRange, fill: Fill) {
+    let valid = mapped.readable(fill.region.clone());
+    let (range, located, permit) = mapped.into_plan(&path, &valid);
+    if let Ok(Some(Portion { parts, finished: true, .. })) =
+        read_as_permitted(&plane, &range, located, Some(permit)).await
+    {
+        plane.cache.fill(fill, concatenate(parts), valid);
     }
 }
 
@@ -63,57 +121,4 @@ async fn locate_for_reader(driver: &Arc<Driver>, range: &FileRange) -> Result<Op
     // Its own appends may since have filled a hole, or moved the end.
     let is_snapshots = |located: &Located| located.blocks.iter().all(|block| block.id.txn != driver.id);
     Ok(located.filter(|located| located.is_solid(range.length) && is_snapshots(located)))
-}
-
-/// Revalidates a file the first time that the transaction reads it while it is hot.
-async fn version(driver: &Arc<Driver>, path: &FsPath) -> Result<Option<CachedVersion>> {
-    let cache = &driver.plane.cache;
-    let has_room = match &*driver.revalidated.lock() {
-        files if files.contains_key(path) => return Ok(files[path]),
-        files => files.len() < FILES_MAX,
-    };
-    let Some(since) = cache.stale_since(path).filter(|_| has_room) else { return Ok(None) };
-    let results = driver.run(vec![vec![Op::Revalidate { path: path.clone(), since }]]).await?;
-    let version = match (results.first().map(Result::as_deref), driver.snapshot()) {
-        // No snapshot has a file that this transaction made. And if it has moved any, the path may lead to another
-        // there.
-        (Some(Ok([Answer::Revalidation(answer)])), Some(snapshot))
-            if answer.inode.txn != driver.id && driver.keeps_paths() =>
-        {
-            cache.revalidate(path, snapshot, answer);
-            driver.expect_side_reads();
-            Some(CachedVersion { inode: answer.inode, size: answer.size, snapshot })
-        }
-        _ => None,
-    };
-    driver.revalidated.lock().insert(path.clone(), version);
-    Ok(version)
-}
-
-/// It is no part of the transaction's reads, since nobody has seen these bytes yet.
-async fn fetch_region(plane: Arc<DataPlane>, grant: Signed<Grant>, warrant: Option<Warrant>, fill: Fill) {
-    let Some(mut located) = plane.side_reader.locate(ReadGrant::Transaction(grant), warrant, &fill.range).await else {
-        return;
-    };
-    keep_dense_blocks(&mut located);
-    let valid = located.extents.iter().map(|it| it.file_offset..it.file_offset + u64::from(it.bytes)).collect();
-    if let Ok(Some(Portion { parts, finished: true, .. })) = read_as_located(&plane, &fill.range, located).await {
-        plane.cache.fill(fill, concatenate(parts), valid);
-    }
-}
-
-/// Leaves out the small pieces of other blocks that a patched file has, since each would cost a chunk and often a
-/// request.
-fn keep_dense_blocks(Located { extents, blocks, .. }: &mut Located) {
-    let mut shares = BTreeMap::<u32, (u64, Range<u32>)>::new();
-    for &Extent { block, block_offset, bytes, .. } in &*extents {
-        let (kept, span) = shares.entry(block).or_insert((0, block_offset..block_offset));
-        *kept += u64::from(bytes);
-        *span = span.start.min(block_offset)..span.end.max(block_offset.saturating_add(bytes));
-    }
-    extents.retain(|extent| {
-        let (kept, span) = shares[&extent.block].clone();
-        let fetched = blocks.get(extent.block as usize).map(|block| checksum::whole_chunks(span, block.bytes).len());
-        fetched.is_some_and(|fetched| fetched as u64 <= FETCHED_PER_KEPT_MAX * kept)
-    });
 }

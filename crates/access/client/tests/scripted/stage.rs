@@ -265,6 +265,7 @@ fn block_of(range: &datanode::BlockRange) -> BlockId {
     match &range.permit {
         ReadPermit::Reader(tickets) => tickets[0].claim.block,
         ReadPermit::Writer(ticket) => ticket.claim.block,
+        ReadPermit::Mapped(permit) => permit.0.claim.block,
     }
 }
 
@@ -449,6 +450,7 @@ impl World {
                 Ok(Answer::Done)
             }
             Op::Locate { path, offset, length } => Ok(Answer::Located(self.locate(path, *offset, *length, bearer))),
+            Op::Map { .. } => Ok(Answer::Map(None)),
             Op::Stat { path, .. } | Op::StatFields { path, .. } => Err(Error::not_found(path.as_str())),
             _ => Ok(Answer::Done),
         });

@@ -90,6 +90,15 @@ fn a_task_that_patches_a_shared_file_calls_the_coordinator_twice() {
 }
 
 #[test]
+fn a_task_that_patches_many_ranges_reads_them_with_no_call_to_a_member() {
+    let command = "set -e; for n in 0 1 2 3 4 5 6 7; do at=$((PACTFS_TASK * 8192 + n * 1000)); \
+                   pactfs cat --offset $at --length 10 $PACTFS_OUT/f > old; pactfs write --offset $at $PACTFS_OUT/f < old; done";
+    let stages = format!("setup.command = 'pactfs cp /zeros $PACTFS_OUT/f'\nmap.command = '{command}'");
+    // The one call to a member locates its input.
+    assert_calls_per_task(&stages, [2.0, 1.0]);
+}
+
+#[test]
 fn a_worker_opens_one_session_for_all_users() {
     let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(3), ..small() });
     cluster.put("/in", b"x\n");

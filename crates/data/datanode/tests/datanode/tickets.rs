@@ -1,12 +1,15 @@
 //! Who may write and read what, and the bad requests that anyone may send.
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
 use pactfs_types::block_manager::{Orders, ReportSequence};
 use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{BlockRange, GET_BYTES_MAX, Put, ReadPermit, Refusal, Request, Response};
-use pactfs_types::ticket::{Bearer, Key, Signed, TICKET_LIFE_MS, Validity, WriteTicket};
-use pactfs_types::{FilesystemId, Identity, Reign, Role};
+use pactfs_types::ticket::{
+    BaseId, Bearer, ExtentProof, Key, PagesTicket, Signed, TICKET_LIFE_MS, Validity, WriteTicket,
+};
+use pactfs_types::{FilesystemId, Identity, InodeId, Position, Reign, Role};
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, alice, orders, put_request, read_ticket};
 use crate::disk::TestDisk;
@@ -52,6 +55,49 @@ async fn forged_and_stolen_tickets_are_refused() {
     let forged = Key([1; 32]).sign(read_ticket(&block, &alice(), NOW).claim);
     for ticket in [forged, read_ticket(&block, &bob, NOW)] {
         assert_eq!(node.get_with(&block, ReadPermit::Reader(vec![ticket])).await, Err(Refusal::BadTicket));
+    }
+}
+
+#[tokio::test]
+async fn a_map_shows_only_the_clean_pages_of_its_own_base() {
+    const PAGE: usize = 4096;
+    let (node, block, key) =
+        (Cluster::new().ready_node("dn1").await, Block::new(1, 2 * CHUNK), MASTER_KEY.for_tickets());
+    node.put(&block).await.unwrap();
+    let get = async |proof, ticket, bytes| {
+        let permit = ReadPermit::Mapped(Box::new((proof, ticket)));
+        let request = Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, passer: None }]);
+        let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
+        Ok(StoredChunks::verified(block.id, 0..bytes, tables.remove(0)?, body).unwrap().decompress().unwrap())
+    };
+    // The block's byte 100 is the file's first. Its page 1 is patched, and it has been cut short within page 3.
+    let base = BaseId { file: InodeId::ROOT, changed: Position(7) };
+    let proof = ExtentProof { base, reign: NOW.reign, file_offset: 0, block: block.id, range: 100..2 * CHUNK_BYTES };
+    let (range, patched, bearer) = (0..3 * PAGE as u64 + 5, Bytes::from_static(&[0b10]), Bearer::of(&alice()));
+    let ticket = PagesTicket { base, range, page_bytes: PAGE as u64, patched, bearer, validity: NOW };
+    let mut shown = vec![0; CHUNK];
+    for part in [100..100 + PAGE, 100 + 2 * PAGE..105 + 3 * PAGE] {
+        shown[part.clone()].copy_from_slice(&block.data[part]);
+    }
+    let (good_proof, good_ticket) = (key.sign(proof.clone()), key.sign(ticket.clone()));
+    assert!(get(good_proof.clone(), good_ticket.clone(), CHUNK_BYTES).await.unwrap() == shown);
+    assert_eq!(get(good_proof.clone(), good_ticket.clone(), 2 * CHUNK_BYTES).await, Err(Refusal::BadTicket));
+
+    for proof in [
+        key.sign(ExtentProof { base: BaseId { changed: Position(6), ..base }, ..proof.clone() }),
+        key.sign(ExtentProof { reign: Reign(4), ..proof.clone() }),
+        Signed { claim: ExtentProof { file_offset: 1, ..proof }, mac: good_proof.mac },
+    ] {
+        assert_eq!(get(proof, good_ticket.clone(), CHUNK_BYTES).await, Err(Refusal::BadTicket));
+    }
+    let bob = Bearer::of(&Identity::new(Role::User, "bob"));
+    let stale = Validity { issued_ms: NOW.issued_ms - 2 * TICKET_LIFE_MS, ..NOW };
+    for (ticket, refusal) in [
+        (key.sign(PagesTicket { bearer: bob, ..ticket.clone() }), Refusal::BadTicket),
+        (key.sign(PagesTicket { validity: stale, ..ticket.clone() }), Refusal::OldTicket),
+        (Signed { claim: PagesTicket { patched: Bytes::new(), ..ticket }, mac: good_ticket.mac }, Refusal::BadTicket),
+    ] {
+        assert_eq!(get(good_proof.clone(), ticket, CHUNK_BYTES).await, Err(refusal));
     }
 }
 

@@ -39,7 +39,7 @@ use futures::channel::oneshot;
 use futures::future::Either;
 use futures::stream::{FuturesOrdered, StreamExt};
 use pactfs_host::{BoxFuture, Host, Instant, Task};
-use pactfs_namespace::{DecidedRows, Draft, Overwrites, ReadView, Sequencer};
+use pactfs_namespace::{DecidedRows, Draft, ReadView, Sequencer};
 use pactfs_replica::{Deposed, Leadership};
 use pactfs_store::Store;
 use pactfs_types::Position;
@@ -64,7 +64,6 @@ struct QueuedChange {
 #[derive(Clone)]
 pub(crate) struct Pipeline {
     pub decided_rows: DecidedRows,
-    pub overwrites: Overwrites,
     changes: mpsc::UnboundedSender<QueuedChange>,
     backlog: Arc<AtomicUsize>,
     figures: Arc<Mutex<Batching>>,
@@ -106,11 +105,8 @@ impl Pipeline {
         };
         batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;
         batcher.sequencer.draft(0).coded_bytes_min = batcher.config.layout.block_bytes / 4;
-        let (decided_rows, overwrites) = (batcher.sequencer.decided_rows(), batcher.sequencer.overwrites());
-        (
-            Self { decided_rows, overwrites, changes, backlog, figures },
-            host.spawn(async move { _ = batcher.run(queue).await }),
-        )
+        let decided_rows = batcher.sequencer.decided_rows();
+        (Self { decided_rows, changes, backlog, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }
 
     /// Queues `change` now. It runs even if the returned future is dropped.

@@ -104,7 +104,6 @@ impl Coordinator {
         let (granted, now_ns) = (open.snapshot.lock(), self.host.wall_clock().as_nanos() as i64);
         Transaction::new(open.id, open.user.clone(), granted.pin.snapshot.clone(), now_ns)
             .rechecking_rights(granted.grant.claim.rechecks_rights)
-            .with_overwrites(self.pipeline.overwrites.clone())
             .with_handle_key(self.config.key.clone())
             .opened_by(open.session.role)
             .with_thresholds(self.config.thresholds)

@@ -127,15 +127,24 @@ impl Coordinator {
 
     /// Lets `peer` read the bytes that `results` locate.
     pub(crate) fn add_tickets(&self, peer: &Identity, results: &mut [StepResult]) {
-        let located = results.iter_mut().flatten().flatten().filter_map(|answer| match answer {
-            Answer::Located(located) => Some(located),
-            _ => None,
-        });
         let mut terms = None;
-        for located in located {
-            let (bearer, validity) = *terms.get_or_insert_with(|| (Bearer::of(peer), self.validity()));
-            located.sign_tickets(&self.ticket_key, bearer, validity);
-            for block in &mut located.blocks {
+        for answer in results.iter_mut().flatten().flatten() {
+            let mut terms = || *terms.get_or_insert_with(|| (Bearer::of(peer), self.validity()));
+            let blocks = match answer {
+                Answer::Located(located) => {
+                    let (bearer, validity) = terms();
+                    located.sign_tickets(&self.ticket_key, bearer, validity);
+                    &mut located.blocks
+                }
+                Answer::Map(Some(map)) => {
+                    let (bearer, validity) = terms();
+                    map.sign(&self.ticket_key, bearer, validity);
+                    let Some(layout) = &mut map.layout else { continue };
+                    &mut layout.blocks
+                }
+                _ => continue,
+            };
+            for block in blocks {
                 block.down = self.block_manager.down_among(&block.datanodes);
                 if block.bytes > 0 {
                     block.unlisted = self.block_manager.unlisted_holders(block);

@@ -17,7 +17,6 @@ pub(crate) mod folding;
 pub(crate) mod garbage;
 mod homes;
 mod long_cuts;
-pub(crate) mod overwrites;
 pub(crate) mod patching;
 pub(crate) mod removers;
 mod tombstone_gc;
@@ -47,7 +46,6 @@ use crate::rows::view::{Overlay, ReadView, Undo};
 use crate::rows::{ChangeTime, Counters, Inode, InodeActivity, format_for};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
-use crate::sequencer::overwrites::Overwrites;
 
 /// Owns the root folder, and is the name of a cluster's first administrator.
 pub(crate) const ROOT_OWNER: &str = "admin";
@@ -120,7 +118,6 @@ impl Sequencer {
             spare_undo: Undo::new(),
             recent: RecentWrites::new(applied),
             authors: Authors::default(),
-            overwrites: Overwrites::after(applied),
             patch_index: PatchIndex::within(OWN_INDEX_BYTES_MAX),
             named_snapshots,
             counters,
@@ -142,10 +139,6 @@ impl Sequencer {
 
     pub fn decided_rows(&self) -> DecidedRows {
         DecidedRows { store: self.draft.store.clone(), recent: self.draft.recent.clone() }
-    }
-
-    pub fn overwrites(&self) -> Overwrites {
-        self.draft.overwrites.clone()
     }
 
     /// See [`Draft::bytes`].
@@ -210,7 +203,6 @@ pub struct Draft {
     spare_undo: Undo,
     pub(crate) recent: RecentWrites,
     pub(crate) authors: Authors,
-    pub(crate) overwrites: Overwrites,
     patch_index: PatchIndex,
     pub(crate) named_snapshots: NamedSnapshots,
     pub(crate) counters: Counters,

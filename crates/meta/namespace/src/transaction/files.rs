@@ -4,23 +4,23 @@ use std::ops::Range;
 
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
+use pactfs_types::file_map::MAP_EXTENTS_MAX;
 use pactfs_types::op::{
-    self, FILE_BYTES_MAX, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, Revalidation, WriteAt,
+    self, BaseLayout, FILE_BYTES_MAX, FileMap, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, WriteAt,
 };
 use pactfs_types::open_files::FileVersion;
-use pactfs_types::{BlockId, Error, FsPath, InodeId, Position, Result, TxnId};
+use pactfs_types::ticket::BaseId;
+use pactfs_types::{BlockId, Error, FsPath, InodeId, Result, TxnId};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::content::{FileEdit, Loan, Patch, SizeNeed};
 use super::resolve::{READ, WRITE};
+use crate::rows::base::{FileBase, PatchedPages};
 use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
 use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode, size_key};
-
-/// Looking through the whole invalidation log takes about as long as looking up this many rows.
-const REVALIDATION_ROWS: usize = 64;
 
 /// More than any transaction can hold, so this only bounds the work that is done before one is refused.
 const CLONED_EXTENTS_MAX: usize = 1 << 20;
@@ -219,13 +219,30 @@ impl Transaction {
         Ok(())
     }
 
-    pub(super) fn revalidate(&mut self, path: &FsPath, since: Position) -> Result<Revalidation> {
-        let ((inode, row), snapshot) = (self.open_file(path, READ)?, self.snapshot());
-        let is_writable = self.is_writable(path, inode, &row);
-        self.spend(REVALIDATION_ROWS)?;
-        let (after, overwritten) =
-            self.overwrites.as_ref().map_or((snapshot, Vec::new()), |log| log.of(inode, since, snapshot));
-        Ok(Revalidation { inode, size: self.snapshot.view().size(inode), after, overwritten, is_writable })
+    pub(super) fn map(&mut self, path: &FsPath, known: Option<BaseId>, extents_max: u32) -> Result<Option<FileMap>> {
+        let ((file, _), snapshot) = (self.open_file(path, READ)?, self.snapshot.clone());
+        self.check_kept(file, path)?;
+        let Some(FileBase { id, size, .. }) = snapshot.view().base(file) else { return Ok(None) };
+        let (base, mut layout) = (BaseId { file, changed: id }, None);
+        if known != Some(base) {
+            let most = extents_max.min(MAP_EXTENTS_MAX) as usize;
+            let extents = Vec::from_iter(snapshot.view().base_extents(file, 0..FILE_BYTES_MAX).take(most + 1));
+            self.spend(extents.len())?;
+            if extents.len() > most {
+                return Ok(None);
+            }
+            let (extents, blocks) = self.locate_extents(extents)?;
+            layout = Some(BaseLayout { extents, blocks, proof_macs: Vec::new() });
+        }
+        Ok(snapshot.view().patched_pages(file).map(|PatchedPages { page_bytes, bits }| FileMap {
+            base,
+            size,
+            page_bytes,
+            patched: bits.into(),
+            layout,
+            terms: None,
+            ticket_macs: Vec::new(),
+        }))
     }
 
     pub(super) fn locate(&mut self, path: &FsPath, offset: u64, length: u64) -> Result<Located> {
@@ -237,24 +254,28 @@ impl Transaction {
         // To find the end of the file is to read what would follow it.
         let read = offset..page.end.saturating_add(page.end_of_file.into());
         let version = self.writes.contents.get(&file).map_or(ReadVersion::unedited(file), |it| it.version(file, read));
-        let mut located = Located {
+        let (extents, blocks) = self.locate_extents(page.extents)?;
+        Ok(Located {
             end: page.end,
             end_of_file: page.end_of_file,
-            extents: vec![],
-            blocks: vec![],
+            extents,
+            blocks,
             version,
             is_writable,
             holders: vec![],
-        };
-        let mut indexes = FxHashMap::default();
-        for FileExtent { offset, bytes, block, block_offset } in page.extents {
-            let index = *indexes.entry(block).or_insert(located.blocks.len());
-            if index == located.blocks.len() {
-                located.blocks.push(self.locate_block(block)?);
+        })
+    }
+
+    fn locate_extents(&self, found: Vec<FileExtent>) -> Result<(Vec<op::Extent>, Vec<LocatedBlock>)> {
+        let (mut extents, mut blocks, mut indexes) = (Vec::new(), Vec::new(), FxHashMap::default());
+        for FileExtent { offset, bytes, block, block_offset } in found {
+            let index = *indexes.entry(block).or_insert(blocks.len());
+            if index == blocks.len() {
+                blocks.push(self.locate_block(block)?);
             }
-            located.extents.push(op::Extent { file_offset: offset, bytes, block: index as u32, block_offset });
+            extents.push(op::Extent { file_offset: offset, bytes, block: index as u32, block_offset });
         }
-        Ok(located)
+        Ok((extents, blocks))
     }
 
     /// In a narrow snapshot, any other file's extents may have gone, and would be taken for holes.

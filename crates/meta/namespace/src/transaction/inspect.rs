@@ -168,7 +168,10 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Stat(stat) => stat_bytes(stat),
         Answer::Listing(listing) => listing.entries.iter().map(entry_bytes).sum(),
         Answer::Located(located) => located.extents.len() * 36 + located.blocks.len() * 160,
-        Answer::Revalidation(revalidation) => 48 + revalidation.overwritten.len() * 16,
+        Answer::Map(map) => map.as_ref().map_or(1, |map| {
+            let layout = map.layout.as_ref().map_or(0, |layout| layout.extents.len() * 36 + layout.blocks.len() * 80);
+            80 + map.patched.len() + layout
+        }),
         Answer::Changed(page) => page.inodes.len() * 16,
         Answer::Note(note) => note.len(),
         Answer::Xattrs(xattrs) => xattr_bytes(xattrs),

@@ -75,7 +75,6 @@ use crate::rows::staged::Staging;
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, Inode};
 use crate::sequencer::Thresholds;
-use crate::sequencer::overwrites::Overwrites;
 
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;
@@ -104,7 +103,6 @@ pub struct Transaction {
     superuser_of: Option<pactfs_types::Role>,
     /// The rows by which rights are rechecked.
     present: Option<Arc<Snapshot>>,
-    overwrites: Option<Overwrites>,
     label: Option<TaskLabel>,
     held: Held,
     open_files: holds::OpenFiles,
@@ -150,7 +148,6 @@ impl Transaction {
             rechecks_rights: false,
             superuser_of: None,
             present: None,
-            overwrites: None,
             label: None,
             held: Held::default(),
             open_files: Default::default(),
@@ -178,11 +175,6 @@ impl Transaction {
     /// nobody could make room for it.
     pub fn beyond_limits(self) -> Self {
         Self { is_beyond_limits: true, ..self }
-    }
-
-    /// Lets it answer `Op::Revalidate` with more than that it cannot tell.
-    pub fn with_overwrites(self, overwrites: Overwrites) -> Self {
-        Self { overwrites: Some(overwrites), ..self }
     }
 
     pub fn id(&self) -> TxnId {

@@ -136,7 +136,9 @@ impl Transaction {
             Op::ChangedSince { snapshot, cursor } => return self.changed_since(snapshot, cursor).map(Answer::Changed),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
-            Op::Revalidate { path, since } => return self.revalidate(path, *since).map(Answer::Revalidation),
+            Op::Map { path, known, extents_max } => {
+                return self.map(path, *known, *extents_max).map(|map| Answer::Map(map.map(Box::new)));
+            }
             Op::ReadXattrs { path } => return self.read_xattrs(path).map(Answer::Xattrs),
             Op::CheckRights { path, rights } => return self.check_rights(path, *rights).map(|()| Answer::Done),
             Op::Open { path, access, leases } => return self.open_handle(path, *access, *leases).map(Answer::Path),

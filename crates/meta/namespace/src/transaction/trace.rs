@@ -133,8 +133,8 @@ impl Trace {
             }
             (_, Err(_)) => {}
             (Op::Locate { offset, .. }, _) => self.note_read(op, *offset == 0),
-            // What the client then reads from its cache reaches no namenode until it commits.
-            (Op::Revalidate { .. }, _) => self.note_read(op, false),
+            // What the client then reads by that map reaches no namenode until it commits.
+            (Op::Map { .. }, _) => self.note_read(op, false),
             (Op::ExpectLastLink { .. } | Op::KeepRemoved { .. }, _) | (_, Ok(OpEffect::Nothing)) => {}
             (
                 Op::Write { path, .. }
@@ -187,7 +187,7 @@ impl Trace {
         let with = |access, detail: &str| Access { detail: Some(format!("{detail:.PATH_BYTES_MAX$}")), ..access };
         match op {
             Op::CreateRecord { path, .. } => on(Action::Create, path),
-            Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Revalidate { path, .. } => on(Action::Read, path),
+            Op::Locate { path, .. } | Op::HasRead { path, .. } | Op::Map { path, .. } => on(Action::Read, path),
             Op::Stat { path, .. }
             | Op::StatFields { path, .. }
             | Op::List { path, .. }
