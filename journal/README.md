@@ -138,6 +138,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
 | [python-without-guesses](python-without-guesses.md) | What can Python promise about `close` and transactions, without patching or guessing? |
 | [python-caches](python-caches.md) | How does a write through one of fsspec's caches get the rules of any other file? |
+| [python-read-ahead](python-read-ahead.md) | What does reading ahead gain in Python, and why not in a transaction? |
 | [snakemake](snakemake.md) | How does an unmodified Snakefile get atomic outputs, when its jobs list the folders that others write in? |
 | [site-path](site-path.md) | How does an absolute link mean the same file to commands, mounts and tasks, without changing an old cluster's links? |
 | [slurm-commands](slurm-commands.md) | How closely do `sbatch` and the rest follow Slurm, and how fast are they beside it? |

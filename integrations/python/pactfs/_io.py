@@ -26,7 +26,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import IO, TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
-from . import _callers, _losses, _native, _writers, errors
+from . import _callers, _losses, _native, _read_ahead, _writers, errors
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -372,6 +372,7 @@ class Transactional(Raw):
         self._inode = pin[1] if pin else None
         self._version: str | None = None
         self._first_read = 0
+        self._ahead = None if pin or "+" in mode else _read_ahead.ReadAhead(name)
         self._shared = commit is None
         self.spoils = self._shared and mode[0] in "wx"
 
@@ -395,12 +396,12 @@ class Transactional(Raw):
         return "+" in self.mode
 
     def read(self, size: int | None = -1, /) -> bytes:
-        data = self._read(size)
+        data = b"".join(self._read(size))
         self._has_lost_place = False
         return data
 
     @_locked
-    def _read(self, size: int | None) -> bytes:
+    def _read(self, size: int | None) -> list[bytes]:
         """The caller has its place again only as it returns, so that an interrupt on the way cannot lose it unseen."""
         with self._in_place():
             self._check_open()
@@ -409,19 +410,23 @@ class Transactional(Raw):
             length = None if size is None or size < 0 else size
             if self._inode and not self._version:
                 self._version, self._first_read = self._files.version(self._path), self._position
-            data = self._files.read(self._path, self._position, length, self._version)
+            if self._ahead and length:
+                pieces = self._ahead.read(self._files, self._position, length)
+            else:
+                pieces = [self._files.read(self._path, self._position, length, self._version)]
             self._expect()
-            self._position += len(data)
-            return data
+            self._position += sum(map(len, pieces))
+            return pieces
 
     def readall(self) -> bytes:
         return self.read()
 
     def readinto(self, buffer: WriteableBuffer, /) -> int:
         view = memoryview(buffer).cast("B")
-        data = self._read(len(view))
-        count = len(data)
-        view[:count] = data
+        count = 0
+        for piece in self._read(len(view)):
+            view[count : count + len(piece)] = piece
+            count += len(piece)
         self._has_lost_place = False
         return count
 
@@ -472,6 +477,7 @@ class Transactional(Raw):
 
     def _release(self) -> None:
         self.__dict__.pop("_files", None)
+        self._ahead = None
 
 
 class Writers:

@@ -11,6 +11,7 @@ use pyo3::types::PyBytes;
 
 use crate::convert::json;
 use crate::runtime::{Local, raise};
+use crate::stream::Stream;
 
 #[pyclass(frozen)]
 pub struct Files {
@@ -161,6 +162,11 @@ impl Files {
             }
             Ok(())
         })
+    }
+
+    /// It reads ahead, and so is not for a transaction that may write: all that it fetches would count as read.
+    fn stream(&self, path: &str, offset: u64) -> PyResult<Stream> {
+        Ok(Stream::new(self.files.get()?.reader(&parse(path)?, offset, TO_THE_END)))
     }
 
     /// Where a file's stored bytes lie. Blocks are written once, so equal extents mean equal bytes.

@@ -9,6 +9,7 @@ mod convert;
 mod files;
 mod jobs;
 mod runtime;
+mod stream;
 #[expect(unsafe_code, reason = "it declares two functions of the C library")]
 mod unsaved;
 #[expect(unsafe_code, reason = "it asks CPython for the running frame's globals")]
@@ -34,7 +35,7 @@ mod _native {
     #[pymodule_export]
     use super::unsaved::{exit_report, note_ended, note_unsaved, remove_at_exit, take_losses};
     #[pymodule_export]
-    use super::{Client, Transaction, files::Files, jobs::Jobs, watched::WatchedWrite, writer::Writer};
+    use super::{Client, Transaction, files::Files, jobs::Jobs, stream::Stream, watched::WatchedWrite, writer::Writer};
 
     #[pymodule_init]
     fn init(_module: &Bound<PyModule>) -> PyResult<()> {
