@@ -57,7 +57,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [batch-takes-txid-for-no-label](batch-takes-txid-for-no-label.md) | A `batch` request that had `txid` in place of `txn` committed by itself |
 | [block-ids-repeat-with-the-clock](block-ids-repeat-with-the-clock.md) | Block ids could come again if the clock was rolled back with the namenodes |
 | [blocks-does-not-join-its-transaction](blocks-does-not-join-its-transaction.md) | `pactfs blocks` read outside the transaction that it was run under |
-| [blocks-names-no-datanode-in-a-transaction](blocks-names-no-datanode-in-a-transaction.md) | `pactfs blocks` names no datanode for its transaction's own blocks (open) |
+| [blocks-names-no-datanode-in-a-transaction](blocks-names-no-datanode-in-a-transaction.md) | `pactfs blocks` names no datanode for its transaction's own blocks |
 | [brief-disk-error-erases-filesystem](brief-disk-error-erases-filesystem.md) | Two seconds of read errors under all three namenodes erased the filesystem |
 | [brief-full-datanodes-fail-job](brief-full-datanodes-fail-job.md) | Datanodes that were full for five seconds failed a job |
 | [brief-full-namenodes-fail-mount-writes](brief-full-namenodes-fail-mount-writes.md) | A mount dropped its writes when the namenodes were full for a moment |
@@ -683,7 +683,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
-| [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` leaves out a partition that is a link (open) |
+| [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` leaves out a partition that is a link |
 | [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten |
 | [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at a late writable mapping gets `SIGBUS` (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |

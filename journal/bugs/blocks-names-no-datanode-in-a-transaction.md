@@ -1,4 +1,4 @@
-# `pactfs blocks` names no datanode for its transaction's own blocks (open)
+# `pactfs blocks` names no datanode for its transaction's own blocks
 
 **Showed.** Under `pactfs run`, the blocks that the transaction had written had an empty DATANODES column, and `"datanodes": []` in JSON.
 
@@ -6,6 +6,8 @@
 
 **Fix.** None has been tried. It could name the holders of its receipts, or say that the block is not committed.
 
-**Test.** [A script](../../bugs/open/blocks-names-no-datanode-in-a-transaction).
+**Test.** A test of `pactfs run`.
 
 **Found by.** An independent test of the fix to `blocks`.
+
+**Ended in 0.8.0.** `blocks` says that such a block is not committed.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import fnmatch
 import glob
@@ -137,6 +138,14 @@ class Backend(AbstractFileSystem):
             by_name = {"" if info["name"] == folder else posixpath.basename(info["name"]): info for info in listing}
             folders = {name: info for name, info in by_name.items() if name and info["type"] == "directory"}
             files = {name: info for name, info in by_name.items() if name not in folders}
+            if _for_dataset:
+                for info in files.values():
+                    if info["islink"] and dataset.is_read(info["name"]):
+                        # It may be a partition. This raises if it leads through a folder that is closed to the user.
+                        with contextlib.suppress(errors.NotFound, errors.NotADirectory, errors.Invalid):
+                            view._basic_stat(info["name"])
+                # Of two links to one folder, the one that has a partition's key must be entered.
+                folders = dict(sorted(folders.items(), key=lambda it: "=" not in it[0]))
             step = (folder, dict(folders), files) if detail else (folder, list(folders), list(files))
             if topdown:
                 yield step

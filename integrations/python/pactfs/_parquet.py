@@ -53,10 +53,15 @@ class DatasetLinks:
         self._entered: set[PurePosixPath] = set()
         self._above: set[PurePosixPath] = set()
 
+    def is_read(self, path: str) -> bool:
+        return _is_read(PurePosixPath(path), self._top)
+
     def enters(self, link: str) -> bool:
-        if not _is_read(PurePosixPath(link), self._top):
+        if not self.is_read(link):
             return False
         top, target = (PurePosixPath(self._resolve(it)) for it in (str(self._top), link))
+        if target in self._entered and "=" in PurePosixPath(link).name:
+            raise errors._of("invalid", f"the link {link} leads where another does, so its rows would have two keys")
         listed = (it for it in (target, *target.parents) if it == top or it in self._entered)
         if target in top.parents or any(_is_read(target, it) for it in listed):
             return False

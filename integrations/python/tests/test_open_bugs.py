@@ -108,31 +108,6 @@ def test_a_close_beneath_an_open_compressor_of_text_does_not_empty_the_file(clie
     assert client.read(f"{home}/f") == b"old"
 
 
-def write_cohort_with_a_linked_partition(client, home, place):
-    rows = pandas.DataFrame({"depth": [30, 40], "sample": ["a", "b"]})
-    rows.to_parquet(f"pactfs://{home}/cohort", partition_cols=["sample"])
-    client.rename(f"{home}/cohort/sample=b", f"{home}/{place}")
-    client.symlink(target=f"../{place}", path=f"{home}/cohort/sample=b")
-
-
-@open_bug("read-parquet-skips-a-linked-partition")
-def test_a_partition_that_is_linked_into_a_closed_folder_is_not_left_out(cluster, client, home):
-    client.mkdir(f"{home}/archive")
-    write_cohort_with_a_linked_partition(client, home, "archive/b")
-    client.chmod(f"{home}/archive", 0o700)
-    options = {"cluster": cluster.add_user(f"reader{home[-8:]}")}
-    with contextlib.suppress(PermissionError):
-        assert len(pandas.read_parquet(f"pactfs://{home}/cohort", storage_options=options)) == 2
-
-
-@open_bug("read-parquet-skips-a-linked-partition")
-def test_a_linked_partition_keeps_its_key_beside_another_link_to_it(client, spec, home):
-    write_cohort_with_a_linked_partition(client, home, "archived")
-    client.symlink(target="../archived", path=f"{home}/cohort/latest")
-    table = pyarrow.parquet.read_table(f"{home}/cohort", filesystem=spec, filters=[("sample", "=", "b")])
-    assert table["depth"].to_pylist() == [40]
-
-
 @open_bug("text-appender-cannot-seek-in-a-transaction", raises=OSError)
 def test_a_text_appender_seeks_to_the_end_in_a_transaction(client, home):
     client.put(path := f"{home}/log", b"old ")

@@ -121,3 +121,34 @@ def test_a_link_doubles_no_row_of_a_dataset_whose_path_leads_through_a_link(clie
     client.symlink(target="sample=b", path=f"{home}/release-7/cohort/latest")
     client.symlink(target="release-7", path=f"{home}/current")
     assert sorted(pandas.read_parquet(f"pactfs://{home}/current/cohort")["depth"]) == [30, 40]
+
+
+def write_cohort_with_a_linked_partition(client, home, place):
+    rows = pandas.DataFrame({"depth": [30, 40], "sample": ["a", "b"]})
+    rows.to_parquet(f"pactfs://{home}/cohort", partition_cols=["sample"])
+    client.rename(f"{home}/cohort/sample=b", f"{home}/{place}")
+    client.symlink(target=f"../{place}", path=f"{home}/cohort/sample=b")
+
+
+def test_a_partition_that_is_linked_into_a_closed_folder_is_not_left_out(cluster, client, home):
+    client.mkdir(f"{home}/archive")
+    write_cohort_with_a_linked_partition(client, home, "archive/b")
+    client.chmod(f"{home}/archive", 0o700)
+    options = {"cluster": cluster.add_user(f"reader{home[-8:]}")}
+    with pytest.raises(PermissionError):
+        pandas.read_parquet(f"pactfs://{home}/cohort", storage_options=options)
+
+
+def test_a_linked_partition_keeps_its_key_beside_another_link_to_it(client, home):
+    spec = fsspec.filesystem("pactfs", skip_instance_cache=True)
+    write_cohort_with_a_linked_partition(client, home, "archived")
+    client.symlink(target="../archived", path=f"{home}/cohort/latest")
+    table = pyarrow.parquet.read_table(f"{home}/cohort", filesystem=spec, filters=[("sample", "=", "b")])
+    assert table["depth"].to_pylist() == [40]
+
+
+def test_two_keys_for_one_linked_partition_are_refused(client, home):
+    write_cohort_with_a_linked_partition(client, home, "archived")
+    client.symlink(target="../archived", path=f"{home}/cohort/sample=c")
+    with pytest.raises(OSError, match="two keys"):
+        pandas.read_parquet(f"pactfs://{home}/cohort")

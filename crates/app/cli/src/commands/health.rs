@@ -310,7 +310,7 @@ async fn df(context: &Context, client: &Client) -> Result<()> {
 
 async fn blocks(context: &Context, files: &pactfs_client::Files, path: &FsPath) -> Result<()> {
     let (mut objects, mut rows) = (Vec::new(), vec![row!["OFFSET", "BYTES", "BLOCK", "DATANODES"]]);
-    let mut offset = 0;
+    let (mut offset, own) = (0, files.transaction_id().await?);
     loop {
         let locate = Op::Locate { path: path.clone(), offset, length: TO_THE_END - offset };
         let Some(Answer::Located(located)) = files.run(vec![locate]).await?.pop() else { bail!(UNEXPECTED) };
@@ -321,7 +321,10 @@ async fn blocks(context: &Context, files: &pactfs_client::Files, path: &FsPath) 
             copies.retain(|name| fragments.iter().all(|(_, holder)| holder != name));
             let numbered = fragments.iter().map(|(number, datanode)| format!("{number}:{datanode}"));
             let holders = Vec::from_iter(copies.iter().map(ToString::to_string).chain(numbered));
-            rows.push(row![extent.file_offset, extent.bytes, block.id, list(&holders)]);
+            // The namenodes learn where a block is only at its commit.
+            let is_committed = own != Some(block.id.txn);
+            let holders = if is_committed { list(&holders) } else { "(not committed)".to_owned() };
+            rows.push(row![extent.file_offset, extent.bytes, block.id, holders]);
             let mut object = json!({
                 "offset": extent.file_offset,
                 "bytes": extent.bytes,
@@ -329,6 +332,9 @@ async fn blocks(context: &Context, files: &pactfs_client::Files, path: &FsPath) 
                 "block_offset": extent.block_offset,
                 "datanodes": copies,
             });
+            if !is_committed {
+                object["committed"] = false.into();
+            }
             if !fragments.is_empty() {
                 let describe = |(number, datanode): &_| json!({"number": number, "datanode": datanode});
                 object["fragments"] = fragments.iter().map(describe).collect();

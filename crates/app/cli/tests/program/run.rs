@@ -26,6 +26,7 @@ fn blocks_describes_a_file_as_the_transaction_sees_it() {
         pactfs run -- sh -ec 'pactfs cat /others >&2; printf 1234567 | env -u PACTFS_TXN pactfs put - /others; pactfs blocks /others'"#);
     let bytes = printed.lines().filter_map(|line| line.split_whitespace().nth(1)?.parse().ok());
     assert_eq!(Vec::<u64>::from_iter(bytes), [7, 3, 3], "{printed}");
+    assert_eq!(printed.matches("(not committed)").count(), 1, "{printed}");
 }
 
 #[test]
