@@ -10,6 +10,7 @@ use crate::coding::Coding;
 use crate::kind::Kind;
 use crate::open_files::FileVersion;
 use crate::quota::{FolderQuotaReport, TreeTotals};
+use crate::routes::{Holder, RoutedBlock};
 use crate::schedules::Schedules;
 use crate::snapshots::ChangedInodes;
 use crate::ticket::{BaseId, Bearer, Key, ReadTicket, Signed, TICKET_RANGES_MAX, Validity};
@@ -229,6 +230,8 @@ pub struct LocatedBlock {
     pub id: BlockId,
     pub bytes: u32,
     pub datanodes: SmallVec<[NodeName; 3]>,
+    /// The nonce of each one's copy or fragment, for [routed](crate::routes) reads.
+    pub nonces: SmallVec<[u32; 3]>,
     /// Those of `datanodes` that the coordinator takes to be down. A reader tries them last.
     pub down: Vec<NodeName>,
     /// Datanodes that may hold a copy though the block's row lists none there. Only a block down to its last has any.
@@ -240,6 +243,18 @@ pub struct LocatedBlock {
     /// others, so a reader that ignores this is only slower.
     #[serde(with = "crate::format::Since::<4>")]
     pub fragments: Vec<(u8, NodeName)>,
+}
+
+impl LocatedBlock {
+    /// `None` if it lists no holder.
+    pub fn routed(&self) -> Option<RoutedBlock> {
+        let holder = |(&datanode, &nonce): (&NodeName, &u32)| {
+            let fragment = self.fragments.iter().find(|(_, name)| *name == datanode).map(|&(number, _)| number);
+            Holder { datanode, nonce, fragment }
+        };
+        let holders = Vec::from_iter(self.datanodes.iter().zip(&self.nonces).map(holder));
+        (!holders.is_empty()).then_some(RoutedBlock { id: self.id, bytes: self.bytes, holders })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use crate::checksum::{BlockSum, Chunk};
 use crate::coding::Fragment;
 use crate::format::Since;
 use crate::history::CommitMark;
+use crate::routes::{GetPiece, RoutedRange, Sharing};
 use crate::ticket::{Claim, ExtentProof, PagesTicket, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
 
@@ -59,8 +60,11 @@ pub enum Request {
     PutFrom { source: Signed<DatanodeAddress>, put: AnyPut },
     /// Since format 3. Answered by `Address`.
     AskAddress,
-    /// Since format 4. Sent only after some datanode has refused a read as `Crowded`.
-    Crowd(CrowdRequest),
+    /// As `Get`, to a datanode that need hold none of the blocks. It fetches them through others, which share the work with
+    /// all who read them at that time. Answered by `Routed`.
+    GetRouted(Vec<RoutedRange>),
+    /// One hop of a routed read, which is only for datanodes. Answered by `Piece`.
+    GetPiece(GetPiece),
     /// Since format 4. As `Put`, for a part of a fragment. Answered by `PartTaken`, or by `Fragment` with no chunks. This and
     /// `GetFragment` are only for datanodes, which have the tickets' key and so need show no ticket.
     PutFragment(PutFragment),
@@ -68,29 +72,6 @@ pub enum Request {
     GetFragment(GetFragment),
     /// Since format 7. Answered by `Witnessed` once the mark is durable.
     Witness(Signed<CommitMark>),
-}
-
-/// Since format 4. How the machines that read one block at once take its ranges from one another. Each range is at most a part,
-/// and its tickets must name every byte.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CrowdRequest {
-    /// To a holder of the block. Answered by `Turn`, once somebody is free to send the range. After some seconds it is refused as
-    /// `Crowded`, and is to be sent again.
-    AwaitTurn { asked: BlockRange, shuns_passers: bool },
-    /// To the passer that a turn names. Answered by `Part`, if it has bytes with that sum.
-    Take { asked: BlockRange, sum: BlockSum },
-    /// To the reader's own passer, which keeps the body in memory for some seconds. Answered by `PartTaken`.
-    Deposit { asked: BlockRange, chunks: Vec<Chunk> },
-    /// To the holder. Answered by `PartTaken`.
-    EndTurn { block: BlockId, number: u64, end: TurnEnd },
-}
-
-/// Since format 4.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TurnEnd {
-    Deposited,
-    SourceFailed,
-    NotKept,
 }
 
 /// Since format 3.
@@ -222,9 +203,8 @@ pub struct BlockRange {
     /// The reader expects to ask this datanode for the rest of the [run](RUN_BYTES), so the disk may as well read on.
     #[serde(with = "Since::<3>")]
     pub reads_on: bool,
-    /// A datanode on the reader's machine, which would pass the range on. Only with this can it be refused as `Crowded`.
-    #[serde(with = "Since::<4>")]
-    pub passer: Option<NodeName>,
+    /// The datanode to which the reader would send a `GetRouted` instead. Only with this can it be refused as `Crowded`.
+    pub relay: Option<NodeName>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -266,10 +246,14 @@ pub enum Response {
     Part(Vec<Chunk>),
     /// Since format 3.
     Address(Signed<DatanodeAddress>),
-    /// Since format 4. The passer to take the range from, and its sum. With none, the holder itself will answer a `Get`.
-    Turn {
-        number: u64,
-        from: Option<(NodeName, BlockSum)>,
+    /// For each range, its chunks as in `Ranges`.
+    Routed(Vec<Result<(Vec<Chunk>, Sharing), Refusal>>),
+    /// The stored bytes of `chunks` are the body.
+    Piece {
+        chunks: Vec<Chunk>,
+        sharing: Sharing,
+        /// How long the datanode took to get them.
+        waited: std::time::Duration,
     },
     /// Since format 4. The stored bytes of `chunks` are the body.
     Fragment {
@@ -301,8 +285,7 @@ pub enum Refusal {
     Corrupt,
     #[error("{0}")]
     Invalid(String),
-    /// Since format 4.
-    #[error("many machines are reading the block; ask for a turn")]
+    #[error("many machines are reading the block; route the read")]
     Crowded,
 }
 
@@ -330,6 +313,13 @@ pub struct DatanodeInfo {
     /// See [`Vitals::scrub_age`](crate::block_manager::Vitals::scrub_age).
     #[serde(with = "crate::format::Since::<4>")]
     pub scrub_age_ms: Option<u64>,
+}
+
+impl DatanodeInfo {
+    /// Whether routed reads may go through it. Of a machine's datanodes, they use the first by name that can.
+    pub fn can_relay(&self) -> bool {
+        self.live && self.sickness != Some(Sickness::Starved)
+    }
 }
 
 /// How a datanode that reports is far worse than its peers. It is given work only when no other can do it.

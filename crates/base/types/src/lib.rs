@@ -33,6 +33,7 @@ pub mod op;
 pub mod open_files;
 mod path;
 pub mod quota;
+pub mod routes;
 pub mod schedules;
 pub mod site;
 mod small_bytes;

@@ -49,10 +49,10 @@ pub struct Tunables {
     pub fetch_timeout: Duration,
     /// How fast to read copies in search of corruption. At 0 there is no scrubbing.
     pub scrub_bytes_per_s: u64,
-    /// Readers of a block take its ranges from one another once so many machines want them at once.
+    /// Reads of a block are routed through other datanodes once so many machines want the same bytes at once.
     pub crowd_machines_min: usize,
-    /// The most memory for the ranges that this machine's readers have left for others.
-    pub passed_bytes_max: usize,
+    /// The most memory for the pieces that routed reads have brought here.
+    pub routed_bytes_max: usize,
     /// The rest before each pass of scrubbing, and the time between two savings of its place.
     pub scrub_pause: Duration,
 }
@@ -72,7 +72,7 @@ impl Default for Tunables {
             // A pass over 18 TB takes four weeks.
             scrub_bytes_per_s: 8 << 20,
             crowd_machines_min: 4,
-            passed_bytes_max: 256 << 20,
+            routed_bytes_max: 256 << 20,
             scrub_pause: Duration::from_secs(60),
         }
     }

@@ -213,7 +213,7 @@ impl Fetcher {
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
         let request =
-            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES, passer: None }]);
+            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES, relay: None }]);
         let (response, body) = self.peers.call(addr, &request, Bytes::new()).await?;
         let table = match response {
             Response::Ranges { tables: mut results, .. } if results.len() == 1 => results.remove(0)?,

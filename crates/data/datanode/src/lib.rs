@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Beside these, `redaction` blanks the bytes that a reader may not see, `backlog` tells readers how busy it is,
-//! `crowds` and `passing` let the readers of one block take it from one another, `coding` makes and decodes fragments,
+//! `crowds` notices blocks that many machines want and `routes` brings them there, `coding` makes and decodes fragments,
 //! `vitals` measures the datanode's speed for its
 //! reports, `probe` finds out whether its disk is still there, `filesystem_id` ties the disk to one filesystem, and
 //! `witness` records how far that filesystem's history has got.
@@ -25,11 +25,11 @@ mod crowds;
 mod fetch;
 mod filesystem_id;
 mod outbox;
-mod passing;
 mod peers;
 mod probe;
 mod redaction;
 mod reporter;
+mod routes;
 mod scrub;
 mod service;
 pub mod store;
@@ -50,12 +50,11 @@ use pactfs_types::ticket::Custody;
 use crate::coding::degraded::DegradedReader;
 use crate::coding::transfer::FragmentTransfer;
 pub use crate::config::{Config, Tunables};
-use crate::crowds::Crowds;
 use crate::fetch::Fetcher;
 pub use crate::filesystem_id::filesystem_of;
-use crate::passing::PassingService;
 use crate::peers::Peers;
 use crate::reporter::Reporter;
+use crate::routes::{Directory, Router};
 use crate::scrub::Scrubber;
 use crate::service::BlockService;
 use crate::store::BlockStore;
@@ -105,14 +104,12 @@ impl Datanode {
             tracing::error!("the disk is read-only; serving what it holds until its copies have been made elsewhere");
         }
 
-        let crowds = Crowds::new(host.clone(), tunables.crowd_machines_min, tunables.passed_bytes_max);
+        let link = CoordinatorLink::new(&host, &network, &config.roster);
+        let degraded = Arc::new(DegradedReader::new(fragments.clone(), link.clone()));
+        let directory = Directory::new(host.clone(), network.clone(), link, name);
+        let router = Router::new(host.clone(), name, store.clone(), degraded.clone(), directory, &tunables);
         let service = Arc::new(BlockService {
-            passing: PassingService {
-                host: host.clone(),
-                gate: gate.clone(),
-                store: store.clone(),
-                crowds: crowds.clone(),
-            },
+            router: router.clone(),
             host: host.clone(),
             name,
             incarnation,
@@ -122,7 +119,7 @@ impl Datanode {
             store: store.clone(),
             fetcher: fetcher.clone(),
             fragments: fragments.clone(),
-            degraded: DegradedReader::new(fragments.clone(), CoordinatorLink::new(&host, &network, &config.roster)),
+            degraded,
             address,
             parts_passed: tokio::sync::Semaphore::new(service::PARTS_PASSED_MAX),
             received_bytes: Default::default(),
@@ -152,7 +149,7 @@ impl Datanode {
             serve(&host, listener, move |call| served.clone().answer(call)),
             host.vital().spawn(reporter.run()),
             host.spawn(store.clone().tidy()),
-            host.spawn(crowds.tidy()),
+            host.spawn(router.tidy()),
             host.spawn(witness.keep_writing(host.clone(), disk.clone())),
             host.spawn(probe::keep_trying(host.clone(), store.clone())),
             host.vital().spawn(store.meter.clone().watch_waking(host.vital())),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, join_all};
+use pactfs_coding::Cell;
 use pactfs_host::Host;
 use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
@@ -14,6 +15,7 @@ use pactfs_types::datanode::{
     Refusal, Request, Response,
 };
 use pactfs_types::history::CommitMark;
+use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, RoutedRange};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;
@@ -22,9 +24,9 @@ use crate::backlog::Backlog;
 use crate::coding::degraded::DegradedReader;
 use crate::coding::transfer::FragmentTransfer;
 use crate::fetch::Fetcher;
-use crate::passing::PassingService;
 use crate::redaction::{Admitted, redact};
-use crate::store::{BlockPart, BlockStore, WantedChunks, WholeBlock};
+use crate::routes::Router;
+use crate::store::{BlockPart, BlockStore, Ranges, WantedChunks, WholeBlock};
 use crate::ticket_gate::TicketGate;
 use crate::witness::Witness;
 
@@ -44,14 +46,14 @@ pub struct BlockService {
     pub store: Arc<BlockStore>,
     pub fetcher: Arc<Fetcher>,
     pub fragments: Arc<FragmentTransfer>,
-    pub degraded: DegradedReader,
+    pub degraded: Arc<DegradedReader>,
     pub address: Signed<DatanodeAddress>,
     /// Begins at [`PARTS_PASSED_MAX`].
     pub parts_passed: Semaphore,
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
     pub backlog: Backlog,
-    pub passing: PassingService,
+    pub router: Arc<Router>,
 }
 
 impl BlockService {
@@ -75,15 +77,8 @@ impl BlockService {
             Request::Witness(mark) => Reply::new(self.witness_commit(&mark).await),
             Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
-            Request::Crowd(request) => {
-                match Box::pin(self.passing.answer(bearer, request, call.body, call.connection)).await {
-                    Ok((response, body)) => {
-                        self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-                        Reply::with_body(Ok(response), body)
-                    }
-                    Err(refusal) => Reply::new(Err(refusal)),
-                }
-            }
+            Request::GetRouted(ranges) => self.reply_with_bytes(Box::pin(self.get_routed(bearer, &ranges)).await),
+            Request::GetPiece(get) => self.reply_with_bytes(Box::pin(self.get_piece(&call.peer, get)).await),
             Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
                 Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
                 Err(refusal) => Reply::new(Err(refusal)),
@@ -183,13 +178,15 @@ impl BlockService {
     }
 
     async fn get(&self, bearer: Bearer, ranges: &[BlockRange], caller: Caller) -> Reply<DatanodeProtocol> {
-        let bytes: u64 = ranges.iter().map(|range| u64::from(range.bytes)).sum();
-        if ranges.len() > GET_RANGES_MAX || bytes > GET_BYTES_MAX.into() {
-            let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
-            return Reply::new(Err(Refusal::Invalid(why)));
-        }
+        let bytes = match bytes_of_request(ranges.iter()) {
+            Ok(bytes) => bytes,
+            Err(refusal) => return Reply::new(Err(refusal)),
+        };
         let (now, owed) = (self.host.now(), self.backlog.owe(bytes));
-        let admit = |range| self.passing.unless_crowded(range, self.gate.admit_read(range, bearer, now)?);
+        let admit = |range| match self.gate.admit_read(range, bearer, now)? {
+            admitted if self.router.crowds.note_read(admitted.block, range, now) => Err(Refusal::Crowded),
+            admitted => Ok(admitted),
+        };
         let asked = Vec::from_iter(ranges.iter().map(admit));
         let wanted = asked.iter().zip(ranges).map(|(admitted, &BlockRange { reads_on, .. })| {
             let Admitted { block, range, .. } = admitted.as_ref().map_err(Refusal::clone)?;
@@ -199,11 +196,7 @@ impl BlockService {
         if stored.0.iter().any(Result::is_err) {
             stored = Box::pin(self.degraded.complete(&asked, stored, &caller)).await;
         }
-        let (results, body) = match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
-            0 => stored,
-            1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
-            _ => self.host.blocking(move || redact(asked, stored)).await,
-        };
+        let (results, body) = self.redact(asked, stored).await;
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let (is_sick, backlog_bytes) = (self.store.meter.is_sick(), owed.bytes_owed_to_others());
         Reply::with_body(
@@ -212,8 +205,68 @@ impl BlockService {
         )
     }
 
+    async fn get_routed(&self, bearer: Bearer, ranges: &[RoutedRange]) -> Result<(Response, Bytes), Refusal> {
+        bytes_of_request(ranges.iter().map(|range| &range.asked))?;
+        let (mut asked, mut reads, mut ahead_left) = (Vec::new(), Vec::new(), AHEAD_BYTES_MAX);
+        for RoutedRange { asked: range, block, ahead_bytes } in ranges {
+            let admit = |range: &BlockRange| self.gate.admit_read(range, bearer, self.host.now());
+            let admitted =
+                admit(range).and_then(|it| if it.block == block.id { Ok(it) } else { Err(Refusal::BadTicket) });
+            let is_ticketed = |ahead: &u32| admit(&BlockRange { bytes: range.bytes + ahead, ..range.clone() }).is_ok();
+            let ahead = Some(ahead_left.min(*ahead_bytes)).filter(|&ahead| ahead > 0).filter(is_ticketed).unwrap_or(0);
+            ahead_left -= ahead;
+            let range = admitted.as_ref().map(|it| it.range.clone()).map_err(Refusal::clone);
+            reads.push(async move { self.router.read(block, range?, ahead).await });
+            asked.push(admitted);
+        }
+        let read = join_all(reads).await;
+        let (_, body) = Cell::join(&Vec::from_iter(read.iter().flatten().flat_map(|(chunks, _)| chunks.clone())));
+        let tables =
+            read.iter().map(|read| Ok(read.as_ref().map_err(Refusal::clone)?.0.iter().map(Cell::chunk).collect()));
+        let (tables, body) = self.redact(asked, (tables.collect(), body)).await;
+        let results = tables.into_iter().zip(read).map(|(table, read)| Ok((table?, read?.1)));
+        Ok((Response::Routed(results.collect()), body))
+    }
+
+    async fn get_piece(&self, peer: &Identity, get: GetPiece) -> Result<(Response, Bytes), Refusal> {
+        self.gate.admit_datanode(peer)?;
+        let (asker, began) = (peer.name.parse().map_err(|_| Refusal::BadTicket)?, self.host.now());
+        let (chunks, sharing) = self.router.serve(asker, get).await?;
+        let (chunks, body) = Cell::join(&chunks);
+        let body = self.backlog.owe(body.len() as u64).until_sent(body);
+        Ok((Response::Piece { chunks, sharing, waited: self.host.now() - began }, body))
+    }
+
+    fn reply_with_bytes(&self, answer: Result<(Response, Bytes), Refusal>) -> Reply<DatanodeProtocol> {
+        match answer {
+            Ok((response, body)) => {
+                self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+                Reply::with_body(Ok(response), body)
+            }
+            Err(refusal) => Reply::new(Err(refusal)),
+        }
+    }
+
+    async fn redact(&self, asked: Vec<Result<Admitted, Refusal>>, stored: Ranges) -> Ranges {
+        match asked.iter().flatten().map(Admitted::chunks_to_redact).sum() {
+            0 => stored,
+            1..=REDACT_IN_PLACE_CHUNKS_MAX => redact(asked, stored),
+            _ => self.host.blocking(move || redact(asked, stored)).await,
+        }
+    }
+
     fn receipt(&self, StoredCopy { copy, bytes, checksum, .. }: StoredCopy) -> Response {
         let receipt = Receipt { copy, bytes, checksum, datanode: self.name, incarnation: self.incarnation };
         Response::Stored(self.receipt_key.sign(receipt))
     }
+}
+
+/// Refuses a request that reads too much.
+fn bytes_of_request<'a>(ranges: impl ExactSizeIterator<Item = &'a BlockRange>) -> Result<u64, Refusal> {
+    let (count, bytes) = (ranges.len(), ranges.map(|range| u64::from(range.bytes)).sum::<u64>());
+    if count > GET_RANGES_MAX || bytes > GET_BYTES_MAX.into() {
+        let why = format!("one request reads at most {GET_RANGES_MAX} ranges and {GET_BYTES_MAX} bytes");
+        return Err(Refusal::Invalid(why));
+    }
+    Ok(bytes)
 }

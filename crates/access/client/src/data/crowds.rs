@@ -1,202 +1,125 @@
-//! Reading a block that many machines want at once, by taking its ranges from one another.
+//! Predicting which reads to route: those of blocks that many machines want at once.
 //!
-//! One of the block's holders says whom to ask for each range, and for which hash. We then leave the range with a datanode of
-//! our own machine, our *passer*, for the next reader.
+//! A holder refuses such a read as `Crowded`, and we then ask the datanode on our own machine to fetch it through other
+//! datanodes. But the crowd soon moves on to other blocks, and would swamp their holders before those had noticed. So we keep a
+//! saturating counter for each *family* of blocks, as a branch predictor does. It rises with each routed read that other machines
+//! shared, and falls with each that they did not. While it is positive, the family's reads are routed at once.
 //!
-//! No delay makes a reader leave the crowd. Its plain reads would fill the holders' links, and so delay all others in turn.
+//! The blocks of a large file come from one transaction, so that is their family. Small blocks are grouped by the session that
+//! wrote them, which is often a whole software environment.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::channel::oneshot;
-use pactfs_host::{Host, Instant};
-use pactfs_net::CallError;
-use pactfs_types::checksum::{BlockSum, Chunk};
-use pactfs_types::datanode::{BlockRange, CrowdRequest, PART_BYTES, Refusal, Request, Response, TurnEnd};
-use pactfs_types::{BlockId, NodeName, TxnId};
+use pactfs_host::Instant;
+use pactfs_types::routes::{AHEAD_BYTES_MAX, PIECE_BYTES, RoutedBlock, SHORT_READ_BYTES_MAX, Sharing};
+use pactfs_types::{BlockId, SessionId};
 use parking_lot::Mutex;
 
-use crate::link::cluster::ClusterLink;
-use crate::link::hedging::{CallProgress, HedgedCalls};
-use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
+/// A family is forgotten this long after the last sign of a crowd.
+const CROWD_TIME: Duration = Duration::from_secs(10);
+const FAMILIES_MAX: usize = 1024;
+const SMALL_BLOCK_BYTES_MAX: u32 = 8 << 20;
+/// What a holder's refusal raises the counter to.
+const FIRST_CREDIT: u32 = 4;
+/// The first of a crowd to reach a new block reads it alone for a moment. This carries it over several read-aheads.
+const CREDIT_MAX: u32 = 64;
+/// A short read that makes more hops by itself takes longer than a new connection to its holder would.
+const LONE_HOPS_MAX: u8 = 4;
+/// A route is many round trips long, so our relay fetches ahead by this many times what a stream has read of a block.
+const AHEAD_PER_READ: u32 = 4;
 
-/// We go on taking turns for this long after the last sign of a crowd.
-const CROWD_TIME: Duration = Duration::from_secs(2);
-/// Half a span. The more pieces a stream has asked for, the likelier that somebody is free to send one.
-const PIECE_BYTES: u32 = PART_BYTES / 2;
-/// After so many for one range, we wait for a turn at the holder itself.
-const PASSERS_TRIED_MAX: u32 = 3;
-/// It bounds the memory that waits for a paused passer.
-const DEPOSITS_MAX: usize = 128;
-const MALFORMED: CallFailure = CallFailure::Lost(CallError::Malformed);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Family(SessionId, Option<u64>);
 
-type GetResult = Result<(Response, Bytes), CallFailure>;
+impl Family {
+    fn of(block: &RoutedBlock) -> Self {
+        Self(block.id.txn.session, (block.bytes > SMALL_BLOCK_BYTES_MAX).then_some(block.id.txn.seq))
+    }
+}
 
-pub struct Crowds {
-    cluster: Arc<ClusterLink>,
-    /// When a crowd was last met at a block of each transaction. It will move on to the file's next block, and would swamp
-    /// that one's holders before they had noticed.
-    met_at: Mutex<BTreeMap<TxnId, Instant>>,
+#[derive(Default)]
+pub struct Crowds(Mutex<BTreeMap<Family, Crowd>>);
+
+#[derive(Default)]
+struct Crowd {
+    credit: u32,
+    met_at: Instant,
+    /// What the last routed reads have asked for without a gap.
+    stream: (BlockId, Range<u32>),
 }
 
 impl Crowds {
-    pub fn new(cluster: Arc<ClusterLink>) -> Arc<Self> {
-        Arc::new(Self { cluster, met_at: Mutex::default() })
+    pub fn is_expected_at(&self, block: &RoutedBlock, now: Instant) -> bool {
+        self.0.lock().get(&Family::of(block)).is_some_and(|crowd| crowd.credit > 0 && now - crowd.met_at < CROWD_TIME)
     }
 
-    pub fn note_crowd(&self, block: BlockId) {
-        let (now, mut met_at) = (self.cluster.host.now(), self.met_at.lock());
-        met_at.retain(|_, at| now - *at < CROWD_TIME);
-        met_at.insert(block.txn, now);
-    }
-
-    pub fn is_expected_at(&self, block: BlockId) -> bool {
-        self.met_at.lock().get(&block.txn).is_some_and(|&at| self.cluster.host.now() - at < CROWD_TIME)
-    }
-
-    /// A span, cut into the pieces that are passed on if a crowd is expected at it.
-    pub fn pieces_of(
-        &self,
-        block: BlockId,
-        Range { start, end }: Range<u32>,
-    ) -> impl Iterator<Item = Range<u32>> + use<> {
-        let middle =
-            Some((start + 1).next_multiple_of(PIECE_BYTES)).filter(|&it| it < end && self.is_expected_at(block));
-        std::iter::once(start..middle.unwrap_or(end)).chain(middle.map(|middle| middle..end))
-    }
-
-    /// Answers a `Get` of `asked` as if the crowd were one more datanode. It fails only if `holder` times out. After any other
-    /// trouble it has no copy, so that the holders' own answers decide what becomes of the read.
-    ///
-    /// `stall` is dropped if `holder` stalls while it sends the range itself. That read goes on.
-    pub async fn read(
-        self: Arc<Self>,
-        holder: Arc<DatanodePeer>,
-        block: BlockId,
-        asked: BlockRange,
-        stall: oneshot::Sender<()>,
-    ) -> GetResult {
-        let refusal = match self.take_turns(holder, block, asked, Some(stall)).await {
-            read @ (Ok(_) | Err(CallFailure::Lost(CallError::TimedOut))) => return read,
-            Err(CallFailure::Refused(Refusal::OldTicket)) => Refusal::OldTicket,
-            Err(_) => Refusal::NoCopy,
-        };
-        Ok((one_range(Err(refusal)), Bytes::new()))
-    }
-
-    /// A passer that stalls may only be slow to connect, so it is hedged by another turn, and not given up.
-    async fn take_turns(
-        &self,
-        holder: Arc<DatanodePeer>,
-        block: BlockId,
-        asked: BlockRange,
-        mut stall: Option<oneshot::Sender<()>>,
-    ) -> GetResult {
-        let (mut turns, mut calls, mut counted_on) = (BTreeMap::new(), HedgedCalls::new(), None);
-        let mut turns_taken = 0;
-        loop {
-            let shuns_passers = turns_taken >= PASSERS_TRIED_MAX;
-            let request = Request::Crowd(CrowdRequest::AwaitTurn { asked: asked.clone(), shuns_passers });
-            let ((number, is_holders), progress) = tokio::select! {
-                biased;
-                Some(progress) = calls.next() => progress,
-                answer = holder.ask_while_alive(&request), if counted_on.is_none() => {
-                    let (number, from) = match answer {
-                        Ok(Response::Turn { number, from }) => (number, from),
-                        Err(CallFailure::Refused(Refusal::Crowded)) => continue,
-                        other => return Err(other.err().unwrap_or(MALFORMED)),
-                    };
-                    let (host, holder) = (self.cluster.host.clone(), holder.clone());
-                    let (source, request) = self.call_for(&holder, block, &asked, from)?;
-                    turns.insert(number, Turn { host, holder, block, number, end: TurnEnd::NotKept });
-                    let stalled = source.clone().stalled(DataLane::Read);
-                    let call = async move { source.call(DataLane::Read, &request, Bytes::new()).await };
-                    calls.start((number, from.is_none()), call, stalled);
-                    (counted_on, turns_taken) = (Some(number), turns_taken + 1);
-                    continue;
-                }
-            };
-            counted_on.take_if(|it| *it == number);
-            let answer = match progress {
-                CallProgress::Stalled => {
-                    stall.take_if(|_| is_holders);
-                    counted_on = counted_on.or(is_holders.then_some(number));
-                    continue;
-                }
-                CallProgress::Ended(answer) if is_holders => Some(answer?),
-                CallProgress::Ended(Ok((Response::Part(table), body))) => Some((one_range(Ok(table)), body)),
-                CallProgress::Ended(Err(failure @ CallFailure::Refused(Refusal::OldTicket))) => return Err(failure),
-                CallProgress::Ended(_) => None,
-            };
-            let turn = turns.remove(&number).ok_or(MALFORMED)?;
-            let Some(answer) = answer else {
-                turn.end(TurnEnd::SourceFailed);
-                continue;
-            };
-            self.deposit(asked, &answer, turn);
-            return Ok(answer);
+    pub fn note_refusal(&self, block: &RoutedBlock, now: Instant) {
+        let mut crowds = self.0.lock();
+        crowds.retain(|_, crowd| now - crowd.met_at < CROWD_TIME);
+        if crowds.len() >= FAMILIES_MAX {
+            crowds.pop_first();
         }
+        let crowd = crowds.entry(Family::of(block)).or_default();
+        (crowd.credit, crowd.met_at) = (crowd.credit.max(FIRST_CREDIT), now);
     }
 
-    fn call_for(
-        &self,
-        holder: &Arc<DatanodePeer>,
-        block: BlockId,
-        asked: &BlockRange,
-        from: Option<(NodeName, BlockSum)>,
-    ) -> Result<(Arc<DatanodePeer>, Request), CallFailure> {
-        let Some((passer, sum)) = from else {
-            let plain = BlockRange { passer: None, reads_on: asked.bytes >= PIECE_BYTES, ..asked.clone() };
-            return Ok((holder.clone(), Request::Get(vec![plain])));
-        };
-        self.note_crowd(block);
-        let passer = self.cluster.datanodes.peer(passer).ok_or(MALFORMED)?;
-        Ok((passer, Request::Crowd(CrowdRequest::Take { asked: asked.clone(), sum })))
+    /// Notes a read that is about to be routed, and says how many bytes beyond it are worth fetching.
+    pub fn note_read(&self, block: &RoutedBlock, range: &Range<u32>) -> u32 {
+        let mut crowds = self.0.lock();
+        let Some(Crowd { stream: (id, read), .. }) = crowds.get_mut(&Family::of(block)) else { return 0 };
+        // The reads of one stream overtake each other.
+        let follows = *id == block.id && range.end >= read.start && range.start <= read.end + read.len() as u32;
+        (*id, *read) = (block.id, if follows { read.start..read.end.max(range.end) } else { range.clone() });
+        AHEAD_BYTES_MAX.min((range.end - read.start).saturating_sub(PIECE_BYTES) * AHEAD_PER_READ)
     }
 
-    fn deposit(&self, asked: BlockRange, (response, body): &(Response, Bytes), turn: Turn) {
-        if let Response::Ranges { tables, .. } = response
-            && let [Ok(table)] = &tables[..]
-            && let Some(passer) = asked.passer.and_then(|name| self.cluster.datanodes.peer(name))
-            && passer.calls_in_flight() < DEPOSITS_MAX
-        {
-            let (deposit, body) =
-                (Request::Crowd(CrowdRequest::Deposit { asked, chunks: table.clone() }), body.clone());
-            self.cluster.host.detach(async move {
-                if passer.call(DataLane::Read, &deposit, body).await.is_ok() {
-                    turn.end(TurnEnd::Deposited);
-                }
-            });
+    pub fn note_answer(&self, block: &RoutedBlock, bytes: u32, sharing: Sharing, now: Instant) {
+        let mut crowds = self.0.lock();
+        let Some(crowd) = crowds.get_mut(&Family::of(block)) else { return };
+        if sharing.is_crowded && (bytes > SHORT_READ_BYTES_MAX || sharing.lone_hops <= LONE_HOPS_MAX) {
+            (crowd.credit, crowd.met_at) = (CREDIT_MAX.min(crowd.credit + 1), now);
+        } else {
+            crowd.credit = crowd.credit.saturating_sub(1);
         }
     }
 }
 
-fn one_range(table: Result<Vec<Chunk>, Refusal>) -> Response {
-    Response::Ranges { tables: vec![table], is_sick: false, backlog_bytes: 0, used_disk: false }
-}
+#[cfg(test)]
+mod tests {
+    use pactfs_types::TxnId;
 
-/// Its holder is told how it has ended when it is dropped, even if the read is cancelled.
-struct Turn {
-    host: Host,
-    holder: Arc<DatanodePeer>,
-    block: BlockId,
-    number: u64,
-    end: TurnEnd,
-}
+    use super::*;
 
-impl Turn {
-    fn end(mut self, end: TurnEnd) {
-        self.end = end;
+    const MIB: u32 = 1 << 20;
+
+    fn block(seq: u64, index: u32, bytes: u32) -> RoutedBlock {
+        RoutedBlock { id: BlockId { txn: TxnId { seq, ..TxnId::default() }, index }, bytes, holders: Vec::new() }
     }
-}
 
-impl Drop for Turn {
-    fn drop(&mut self) {
-        let (holder, &mut Self { block, number, end, .. }) = (self.holder.clone(), &mut *self);
-        let request = Request::Crowd(CrowdRequest::EndTurn { block, number, end });
-        self.host.detach(async move { _ = holder.ask_while_alive(&request).await });
+    #[test]
+    fn a_crowd_is_expected_at_kindred_blocks_until_a_few_reads_have_been_alone() {
+        let (crowds, now) = (Crowds::default(), Instant::default());
+        let expected = |blocks: [RoutedBlock; 2]| blocks.map(|block| crowds.is_expected_at(&block, now));
+        crowds.note_refusal(&block(1, 0, 64 * MIB), now);
+        assert_eq!(expected([block(1, 1, 64 * MIB), block(2, 0, 64 * MIB)]), [true, false]);
+        crowds.note_refusal(&block(3, 0, 1000), now);
+        assert_eq!(expected([block(4, 0, 1000), block(4, 0, 64 * MIB)]), [true, false]);
+        for _ in 0..FIRST_CREDIT {
+            let far = Sharing { is_crowded: true, lone_hops: LONE_HOPS_MAX + 1 };
+            crowds.note_answer(&block(4, 0, 1000), 1000, far, now);
+            crowds.note_answer(&block(1, 1, 64 * MIB), MIB, far, now);
+        }
+        assert_eq!(expected([block(1, 2, 64 * MIB), block(5, 0, 1000)]), [true, false]);
+    }
+
+    #[test]
+    fn only_a_stream_is_fetched_ahead() {
+        let (crowds, block) = (Crowds::default(), block(1, 0, 64 * MIB));
+        crowds.note_refusal(&block, Instant::default());
+        let ahead = |start, bytes| crowds.note_read(&block, &(start..start + bytes)) / MIB;
+        assert_eq!([9, 3, 40, 20].map(|start| ahead(start * MIB, PIECE_BYTES)), [0; 4]);
+        assert_eq!([0, 1, 3, 2, 4, 5].map(|start| ahead(start * MIB, MIB)), [3, 7, 15, 11, 16, 16]);
     }
 }

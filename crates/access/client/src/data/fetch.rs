@@ -6,6 +6,8 @@
 //!
 //! A span of a coded block lies within one data fragment, and goes to its holder. If that fails, the holder of another decodes it.
 //!
+//! A span that a [crowd](super::crowds) wants goes to a relay instead. If the relays fail, the holders decide what becomes of it.
+//!
 //! No byte is returned before its chunk's checksum has been verified. The writer made that checksum, unless our tickets
 //! cover only part of the chunk. In that case the datanode verifies the writer's, blanks the bytes that we may not see,
 //! and makes a new one. A chunk that passes its checksum and yet does not decompress is the same in every copy, so no
@@ -18,7 +20,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
@@ -26,6 +27,7 @@ use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
 use pactfs_types::datanode::{
     BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX,
 };
+use pactfs_types::routes::{self, RoutedBlock, RoutedRange};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use super::codec::Codec;
@@ -46,8 +48,7 @@ const GET_TICKETS_MAX: usize = 4096;
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
 /// A datanode that has just been slow counts as if it had this much more backlog: all that one stream asks for at once.
 const LAG_WORTH_BYTES: u64 = 16 << 20;
-/// Two chunks, since a range of any length may straddle them.
-const SHORT_READ_BYTES_MAX: usize = 2 * checksum::CHUNK_BYTES as usize;
+const SHORT_READ_BYTES_MAX: usize = routes::SHORT_READ_BYTES_MAX as usize;
 
 /// Where a block's copies are, and our right to read them.
 pub struct BlockSource {
@@ -58,6 +59,8 @@ pub struct BlockSource {
     /// Those of them that have only a fragment, each after its number.
     pub fragments: Vec<(u8, NodeName)>,
     pub permit: ReadPermit,
+    /// Only a committed block can be routed.
+    pub routed: Option<Arc<RoutedBlock>>,
 }
 
 impl BlockSource {
@@ -171,11 +174,8 @@ async fn fetch_all(
     let names: Vec<NodeName> = sources.values().flat_map(|source| source.datanodes.iter().copied()).collect();
     let is_small = wants.iter().map(|want| want.range.len()).sum::<usize>() <= SMALL_BLOCK_BYTES_MAX as usize;
     cluster.datanodes.learn_for_read(&names, is_small, cluster.deadline()).await?;
-    let now = cluster.host.now();
-    let cut = |WantedRange { block, range }| {
-        plane.crowds.pieces_of(block, range).map(move |range| WantedRange { block, range })
-    };
-    let spans = cover(sources, wants).into_iter().flat_map(cut).map(|want| {
+    let (now, relays) = (cluster.host.now(), cluster.datanodes.relays());
+    let spans = cover(sources, wants).into_iter().map(|want| {
         let mut untried: Vec<_> =
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
@@ -190,11 +190,11 @@ async fn fetch_all(
             );
         }
         let is_short = want.range.len() <= SHORT_READ_BYTES_MAX;
-        let may_pass = !is_short && !untried.iter().any(|peer| peer.is_near);
-        let passer = may_pass.then(|| cluster.datanodes.passer()).flatten();
+        let is_near = untried.iter().any(|peer| peer.is_near && !decoders.contains(&peer.name));
+        let routed = sources[&want.block].routed.clone().filter(|_| !is_near && !relays.is_empty());
         ChunkSpan {
-            passer,
-            is_crowded: passer.is_some() && plane.crowds.is_expected_at(want.block),
+            is_crowded: routed.as_ref().is_some_and(|block| plane.crowds.is_expected_at(block, now)),
+            routing: routed.map(|block| Routing { block, untried: relays.clone() }),
             in_run: if is_short {
                 None
             } else {
@@ -295,7 +295,7 @@ fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec
 struct BlockFetch<'a> {
     cluster: &'a ClusterLink,
     runs: &'a Runs,
-    crowds: &'a Arc<Crowds>,
+    crowds: &'a Crowds,
     spans: Vec<ChunkSpan>,
     gets: Vec<GetCall>,
     /// Keyed by index into `gets`.
@@ -305,9 +305,9 @@ struct BlockFetch<'a> {
 struct ChunkSpan {
     want: WantedRange,
     in_run: Option<InRun>,
-    /// Set until a [crowd](super::crowds) has been found not to have it.
-    passer: Option<NodeName>,
-    /// Whether a crowd is to be tried next.
+    /// Set for as long as it could be routed.
+    routing: Option<Routing>,
+    /// Whether it is to be.
     is_crowded: bool,
     permit: ReadPermit,
     untried: Vec<Arc<DatanodePeer>>,
@@ -316,6 +316,12 @@ struct ChunkSpan {
     decoders: Vec<NodeName>,
     calls_running: u32,
     result: Result<StoredChunks, BlockMiss>,
+}
+
+struct Routing {
+    block: Arc<RoutedBlock>,
+    /// Relays, best first.
+    untried: Vec<Arc<DatanodePeer>>,
 }
 
 impl ChunkSpan {
@@ -329,14 +335,34 @@ impl ChunkSpan {
         self.decoders.contains(&name) && !self.unlikely.is_empty()
     }
 
-    /// The holder that gives the turns for this span. All readers pick the same.
-    fn tracker(&self) -> Option<Arc<DatanodePeer>> {
-        let has_it = |name| !self.unlikely.contains(name) && !self.decoders.contains(name);
-        let mut holders = Vec::from_iter(self.untried.iter().filter(|peer| has_it(&peer.name)));
-        holders.sort_unstable_by_key(|peer| peer.name);
-        let first = ((self.want.range.start / SPAN_BYTES_MAX) as usize).checked_rem(holders.len())?;
-        holders.rotate_left(first);
-        holders.into_iter().min_by_key(|peer| peer.is_suspect()).cloned()
+    /// The relay to ask next, if it is to be routed.
+    fn take_relay(&mut self) -> Option<Arc<DatanodePeer>> {
+        let Routing { untried, .. } = self.routing.as_mut().filter(|_| self.is_crowded)?;
+        if let Some(best) = (0..untried.len()).min_by_key(|&at| untried[at].is_suspect()) {
+            return Some(untried.remove(best));
+        }
+        self.routing = None;
+        None
+    }
+
+    fn as_asked(&self) -> BlockRange {
+        let (range, routing) = (&self.want.range, self.routing.as_ref());
+        BlockRange {
+            permit: self.permit.clone(),
+            offset: range.start,
+            bytes: range.len() as u32,
+            reads_on: self.in_run.is_some_and(|it| it.reads_on),
+            relay: routing.and_then(|routing| routing.untried.first()).map(|relay| relay.name),
+        }
+    }
+
+    fn as_routed(&self, crowds: &Crowds) -> Option<RoutedRange> {
+        let (Routing { block, .. }, range) = (self.routing.as_ref()?, &self.want.range);
+        let ReadPermit::Reader(tickets) = &self.permit else { return None };
+        let named = tickets.iter().flat_map(|ticket| &ticket.claim.ranges).filter(|it| it.contains(&range.end));
+        let named_bytes = named.map(|named| named.end - range.end).max().unwrap_or(0);
+        let ahead_bytes = crowds.note_read(block, range).min(named_bytes);
+        Some(RoutedRange { asked: self.as_asked(), block: RoutedBlock::clone(block), ahead_bytes })
     }
 
     /// The place in `untried` of the copy to ask next. `asked` gives the bytes that are about to be asked of a datanode.
@@ -376,7 +402,7 @@ struct GetCall {
     asked_at: Instant,
     /// Whether its spans have already been asked for elsewhere.
     stalled: bool,
-    is_in_crowd: bool,
+    is_routed: bool,
 }
 
 impl BlockFetch<'_> {
@@ -385,13 +411,13 @@ impl BlockFetch<'_> {
         while self.spans.iter().any(|span| span.result.is_err() && span.calls_running > 0) {
             let Some((get, progress)) = self.calls.next().await else { return };
             let had_stalled = std::mem::replace(&mut self.gets[get].stalled, true);
-            if let CallProgress::Ended(answer) = progress {
-                self.take_answer(get, answer);
-            } else if let GetCall { is_in_crowd: true, peer, spans, .. } = &self.gets[get] {
-                self.spans[spans[0]].untried.retain(|other| other.name != peer.name);
+            match progress {
+                CallProgress::Ended(answer) if self.gets[get].is_routed => self.take_routed_answer(get, answer),
+                CallProgress::Ended(answer) => self.take_answer(get, answer),
+                CallProgress::Stalled => {}
             }
             let mut spans = self.gets[get].spans.clone();
-            spans.retain(|&index| !had_stalled || self.gets[get].is_in_crowd || self.spans[index].is_crowded);
+            spans.retain(|&index| !had_stalled || self.spans[index].calls_running == 0);
             self.ask_for(spans);
         }
     }
@@ -399,36 +425,24 @@ impl BlockFetch<'_> {
     /// Asks for each of these spans that we still lack from its best untried copy.
     fn ask_for(&mut self, spans: impl IntoIterator<Item = usize>) {
         let first_new = self.gets.len();
-        // For each datanode, its newest request and the bytes asked of it in all.
-        let mut asked: BTreeMap<NodeName, (usize, usize)> = BTreeMap::new();
+        // For each datanode and whether it relays, its newest request and the bytes asked of it in all.
+        let mut asked: BTreeMap<(NodeName, bool), (usize, usize)> = BTreeMap::new();
         for index in spans {
             let span = &mut self.spans[index];
             if span.result.is_ok() {
                 continue;
             }
-            span.is_crowded &= span.passer.is_some();
-            if span.is_crowded {
-                if let Some(peer) = span.tracker() {
-                    let (bytes, asked_at) = (span.want.range.len(), self.cluster.host.now());
-                    self.gets.push(GetCall {
-                        peer,
-                        spans: vec![index],
-                        bytes,
-                        tickets: 0,
-                        asked_at,
-                        stalled: false,
-                        is_in_crowd: true,
-                    });
-                    span.calls_running += 1;
-                    continue;
-                }
-                (span.is_crowded, span.passer) = (false, None);
-            }
-            let best = span.best_copy(self.runs, |name| asked.get(&name).map(|&(_, bytes)| bytes));
-            let Some(best) = best else { continue };
-            let (peer, bytes) = (span.untried.remove(best), span.want.range.len());
-            let (get, total) = asked.entry(peer.name).or_insert((usize::MAX, 0));
+            let relay = span.take_relay();
+            let (is_routed, bytes) = (relay.is_some(), span.want.range.len());
+            let best_copy = || {
+                let best = span.best_copy(self.runs, |name| asked.get(&(name, false)).map(|&(_, bytes)| bytes))?;
+                Some(span.untried.remove(best))
+            };
+            let Some(peer) = relay.or_else(best_copy) else { continue };
+            let (get, total) = asked.entry((peer.name, is_routed)).or_insert((usize::MAX, 0));
             let tickets = if let ReadPermit::Reader(tickets) = &span.permit { tickets.len() } else { 1 };
+            // A block's list of holders takes no more of a request than two tickets.
+            let tickets = tickets + 2 * usize::from(is_routed);
             let has_room = |get: &GetCall| {
                 get.tickets + tickets <= GET_TICKETS_MAX
                     && get.bytes + bytes <= GET_BYTES_MAX as usize
@@ -444,7 +458,7 @@ impl BlockFetch<'_> {
                     tickets: 0,
                     asked_at,
                     stalled: false,
-                    is_in_crowd: false,
+                    is_routed,
                 });
             }
             self.gets[*get].spans.push(index);
@@ -454,26 +468,14 @@ impl BlockFetch<'_> {
             span.calls_running += 1;
         }
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
-            let ranges = get.spans.iter().map(|&index| {
-                let ChunkSpan { want: WantedRange { range, .. }, permit, in_run, passer, .. } = &self.spans[index];
-                let reads_on = in_run.is_some_and(|it| it.reads_on);
-                BlockRange {
-                    permit: permit.clone(),
-                    offset: range.start,
-                    bytes: range.len() as u32,
-                    reads_on,
-                    passer: *passer,
-                }
-            });
-            let (mut ranges, peer) = (Vec::from_iter(ranges), get.peer.clone());
-            if let span @ ChunkSpan { is_crowded: true, .. } = &mut self.spans[get.spans[0]] {
-                span.is_crowded = false;
-                let (stall, stalled) = oneshot::channel();
-                let read = self.crowds.clone().read(peer, span.want.block, ranges.remove(0), stall);
-                self.calls.start(key, read, async { _ = stalled.await });
+            let (spans, peer) = (get.spans.iter().map(|&index| &self.spans[index]), get.peer.clone());
+            if get.is_routed {
+                let request = Request::GetRouted(spans.filter_map(|span| span.as_routed(self.crowds)).collect());
+                let call = async move { peer.call_routed(&request).await };
+                self.calls.start(key, call, get.peer.clone().stalled_routed_read());
                 continue;
             }
-            let request = Request::Get(ranges);
+            let request = Request::Get(spans.map(ChunkSpan::as_asked).collect());
             let call = async move { peer.call(DataLane::Read, &request, Bytes::new()).await };
             match get.bytes {
                 ..=SHORT_READ_BYTES_MAX => self.calls.start(key, call, get.peer.clone().stalled_short_read()),
@@ -485,8 +487,30 @@ impl BlockFetch<'_> {
         }
     }
 
+    /// No failure of a route is the read's. One that a relay tells of would befall the next too, so the holders are asked then.
+    fn take_routed_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
+        let spans = &self.gets[get].spans;
+        spans.iter().for_each(|&index| self.spans[index].calls_running -= 1);
+        let Ok((Response::Routed(results), mut body)) = answer else { return };
+        for (&index, result) in spans.iter().zip(results) {
+            let span = &mut self.spans[index];
+            let WantedRange { block, range } = &span.want;
+            if matches!(result, Err(Refusal::NotReady | Refusal::Busy)) {
+                continue;
+            }
+            let (routing, Ok((table, sharing))) = (span.routing.take(), result) else { continue };
+            let stored = body.split_to(checksum::stored_bytes(&table).min(body.len()));
+            if let Some(chunks) = StoredChunks::verified(*block, range.clone(), table, stored) {
+                span.result = Ok(chunks);
+            }
+            if let Some(Routing { block, .. }) = routing {
+                self.crowds.note_answer(&block, range.len() as u32, sharing, self.cluster.host.now());
+            }
+        }
+    }
+
     fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
-        let GetCall { peer, spans, asked_at, is_in_crowd, .. } = &self.gets[get];
+        let GetCall { peer, spans, asked_at, .. } = &self.gets[get];
         // A call lasts this long only while bytes are crossing.
         let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
         let waits_out = self.cluster.options.outages.is_some();
@@ -513,10 +537,8 @@ impl BlockFetch<'_> {
                 Ok(Err(Refusal::NoCopy | Refusal::Corrupt)) => Err(BlockMiss::NoGoodCopy),
                 Ok(Err(Refusal::OldTicket)) if has_queued => Err(BlockMiss::Queued),
                 Ok(Err(Refusal::Crowded)) => {
-                    self.crowds.note_crowd(*block);
+                    span.routing.iter().for_each(|it| self.crowds.note_refusal(&it.block, self.cluster.host.now()));
                     span.is_crowded = true;
-                    // A decoder gives no turns, and is asked only when the one holder that does has failed.
-                    span.passer.take_if(|_| span.decoders.contains(&peer.name));
                     span.untried.push(peer.clone());
                     // That says nothing of the copy, which will be tried again.
                     Err(BlockMiss::NoGoodCopy)
@@ -529,10 +551,6 @@ impl BlockFetch<'_> {
                 Err(why) => not_now(why),
             };
             span.calls_running -= 1;
-            span.passer.take_if(|_| *is_in_crowd && ranges.is_ok());
-            if *is_in_crowd && span.untried.iter().all(|other| other.name != peer.name) {
-                span.untried.push(peer.clone());
-            }
             if matches!(
                 (&span.result, &result),
                 (_, Ok(_))

@@ -483,6 +483,7 @@ impl OwnBlocks {
         }
         let ticket = self.tickets.get(index, copies, self.plane.cluster.deadline()).await?;
         Ok(BlockSource {
+            routed: None,
             bytes,
             datanodes,
             unlikely: Vec::new(),

@@ -36,7 +36,7 @@ pub struct DataPlane {
     pub small_files: SmallFiles,
     pub pieces: Pieces,
     pub runs: Runs,
-    pub crowds: Arc<Crowds>,
+    pub crowds: Crowds,
     pub side_reader: SideReader,
     pub stranded: StrandedReads,
     /// The first and the last of the latest run of refusals for full datanodes.
@@ -59,7 +59,7 @@ impl DataPlane {
             pieces: Pieces::new(options.small_files_bytes_max.into()),
             runs: Runs::default(),
             stranded: StrandedReads::default(),
-            crowds: Crowds::new(cluster.clone()),
+            crowds: Crowds::default(),
             side_reader: SideReader::new(cluster.clone()),
             found_full: Mutex::default(),
             cluster,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_types::datanode::ReadPermit;
@@ -141,6 +142,7 @@ impl ReadPlan {
                         unlikely,
                         fragments: block.fragments.clone(),
                         permit,
+                        routed: block.routed().map(Arc::new),
                     })
                 }
             };

@@ -54,6 +54,7 @@ pub async fn restore_block(
             Some(data) => Ok(data),
             None => {
                 let source = BlockSource {
+                    routed: None,
                     bytes,
                     datanodes: holders.clone(),
                     unlikely: Vec::new(),

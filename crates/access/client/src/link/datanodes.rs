@@ -40,8 +40,8 @@ pub struct Datanodes {
 struct Directory {
     peers: BTreeMap<NodeName, Arc<DatanodePeer>>,
     down: BTreeSet<NodeName>,
-    /// The first live one on our machine.
-    passer: Option<NodeName>,
+    /// See [`Datanodes::relays`].
+    relays: Vec<NodeName>,
     several_racks: bool,
     several_hosts: bool,
     asked_at: Instant,
@@ -64,10 +64,11 @@ impl Datanodes {
         self.directory.lock().down.contains(&name)
     }
 
-    /// The datanode with which we leave what other machines may want too.
-    pub fn passer(&self) -> Option<NodeName> {
-        let name = self.directory.lock().passer?;
-        (!self.peer(name)?.is_suspect()).then_some(name)
+    /// The datanodes through which to route reads: that of our own machine, and then that of the next machine, in case ours
+    /// fails. A machine with no datanode has none.
+    pub fn relays(&self) -> Vec<Arc<DatanodePeer>> {
+        let directory = self.directory.lock();
+        directory.relays.iter().filter_map(|name| directory.peers.get(name).cloned()).collect()
     }
 
     pub fn suspects(&self) -> Vec<NodeName> {
@@ -103,7 +104,7 @@ impl Datanodes {
         }
     }
 
-    /// As [`Self::learn`], for a read. A large one may use a [passer](Self::passer), and so needs the whole list.
+    /// As [`Self::learn`], for a read. A large one may use a [relay](Self::relays), and so needs the whole list.
     pub async fn learn_for_read(self: &Arc<Self>, names: &[NodeName], is_small: bool, deadline: Instant) -> Result<()> {
         let were_introduced = is_small && {
             let directory = self.directory.lock();
@@ -153,11 +154,11 @@ impl Datanodes {
         };
         let several_racks = in_service().map(|info| &info.rack).collect::<BTreeSet<_>>().len() > 1;
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
-        let passer = in_service().find(|it| Some(&it.host) == self.options.near.as_ref()).map(|it| it.name);
+        let relays = self.options.near.as_ref().map_or_else(Vec::new, |machine| relays_of(machine, &listed));
         let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
         let peers = listed.into_iter().map(|info| self.peer_for(&directory, info)).collect();
-        *directory = Directory { peers, down, passer, several_racks, several_hosts, asked_at, is_whole: true };
+        *directory = Directory { peers, down, relays, several_racks, several_hosts, asked_at, is_whole: true };
         Ok(())
     }
 
@@ -169,4 +170,12 @@ impl Datanodes {
             _ => (info.name, Arc::new(DatanodePeer::new(host, network, options, link.budget(), paces, info))),
         }
     }
+}
+
+fn relays_of(machine: &str, listed: &[DatanodeInfo]) -> Vec<NodeName> {
+    let Some(own) = listed.iter().find(|it| it.host == machine) else { return Vec::new() };
+    let mut relays = Vec::from_iter(listed.iter().filter(|it| it.can_relay()));
+    relays.sort_by_key(|it| ((&it.rack, &it.host) < (&own.rack, &own.host), &it.rack, &it.host, it.name));
+    relays.dedup_by_key(|it| &it.host);
+    relays.into_iter().take(2).map(|it| it.name).collect()
 }

@@ -83,7 +83,7 @@ pub struct DatanodePeer {
     paces: Arc<Paces>,
     /// By [`DataLane`].
     channels: [Channel<DatanodeProtocol>; 2],
-    /// For fresh tickets, turns and `PutFrom`, which must queue neither behind our uploads nor behind the answers to our reads.
+    /// For fresh tickets and `PutFrom`, which must queue neither behind our uploads nor behind the answers to our reads.
     renewals: Channel<DatanodeProtocol>,
     address: tokio::sync::OnceCell<Signed<DatanodeAddress>>,
     calls_in_flight: AtomicUsize,
@@ -195,21 +195,28 @@ impl DatanodePeer {
         self.call_on(&self.channels[lane as usize], lane, request, body).await
     }
 
-    /// For a short request whose answer may rightly be long in coming.
-    pub async fn ask_while_alive(&self, request: &Request) -> Result<Response, CallFailure> {
-        let (reads, until) = (&self.channels[DataLane::Read as usize], self.host.now() + self.options.datanode_timeout);
-        let give_up = async {
-            while self.host.now() < until {
-                self.host.sleep(self.options.probe_after).await;
-                let bulk_bytes = reads.bulk_bytes();
-                if !self.seems_alive().await && reads.bulk_bytes() == bulk_bytes {
-                    return self.suspect(&"it answers no probe");
-                }
-            }
-        };
-        let (answer, _) = self.renewals.call_until(request, Bytes::new(), give_up).await.map_err(CallFailure::Lost)?;
+    /// Sends a routed read, whose answer may rightly be long in coming, and says nothing of this datanode's link or disk.
+    pub async fn call_routed(&self, request: &Request) -> Result<(Response, Bytes), CallFailure> {
+        let channel = &self.channels[DataLane::Read as usize];
+        let answer =
+            channel.call_until(request, Bytes::new(), channel.stands_still(self.options.datanode_timeout)).await;
+        let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
         self.health.lock().last_sign_of_life = self.host.now();
-        answer.map_err(CallFailure::Refused)
+        answer.map(|response| (response, body)).map_err(CallFailure::Refused)
+    }
+
+    /// Resolves when a routed read should no longer be counted on. That takes longer than for a plain one, since the datanode
+    /// shares its machine's processors with its readers, and the next relay's link has its own machine to feed.
+    pub async fn stalled_routed_read(self: Arc<Self>) {
+        let (channel, mut alive_at) = (&self.channels[DataLane::Read as usize], self.host.now());
+        while self.host.now() - alive_at < self.options.stuck_after {
+            let bulk_bytes = channel.bulk_bytes();
+            self.host.sleep(self.options.probe_after).await;
+            if self.seems_alive().await || channel.bulk_bytes() != bulk_bytes {
+                alive_at = self.host.now();
+            }
+        }
+        self.suspect(&"it answers no probe");
     }
 
     /// Has it take a part from `source`. It counts as an upload, but does not queue behind ours.

@@ -252,7 +252,8 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
         datanode::Request::PutFrom { .. }
         | datanode::Request::AskAddress
-        | datanode::Request::Crowd(_)
+        | datanode::Request::GetRouted(_)
+        | datanode::Request::GetPiece(_)
         | datanode::Request::PutPart(_)
         | datanode::Request::Keep { .. }
         | datanode::Request::GetPart { .. } => {
@@ -470,6 +471,7 @@ impl World {
                     id,
                     bytes: self.receipts.iter().find(|(_, it)| it.copy.block == id).map_or(0, |(_, it)| it.bytes),
                     datanodes: self.holders(id).into_iter().collect(),
+                    nonces: Default::default(),
                     down: self.down.clone(),
                     unlisted: Vec::new(),
                     tickets: Vec::new(),

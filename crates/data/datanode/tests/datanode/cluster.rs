@@ -215,7 +215,7 @@ impl Node {
             offset: 0,
             bytes: block.data.len() as u32,
             reads_on: false,
-            passer: None,
+            relay: None,
         }]);
         let (Response::Ranges { tables: mut results, .. }, body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")

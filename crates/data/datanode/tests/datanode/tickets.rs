@@ -66,7 +66,7 @@ async fn a_map_shows_only_the_clean_pages_of_its_own_base() {
     node.put(&block).await.unwrap();
     let get = async |proof, ticket, bytes| {
         let permit = ReadPermit::Mapped(Box::new((proof, ticket)));
-        let request = Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, passer: None }]);
+        let request = Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, relay: None }]);
         let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
         Ok(StoredChunks::verified(block.id, 0..bytes, tables.remove(0)?, body).unwrap().decompress().unwrap())
     };
@@ -236,7 +236,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
 
     node.put(&block).await.unwrap();
     let permit = ReadPermit::Reader(vec![read_ticket(&block, &alice(), NOW)]);
-    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: true, passer: None };
+    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: true, relay: None };
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
     }

@@ -293,6 +293,7 @@ impl Transaction {
             id,
             bytes: 0,
             datanodes: Default::default(),
+            nonces: Default::default(),
             down: Vec::new(),
             unlisted: Vec::new(),
             tickets: Vec::new(),
@@ -304,6 +305,7 @@ impl Transaction {
             located.datanodes.extend(block.copies.iter().map(|&(datanode, _)| datanode));
             located.fragments.extend(block.readable_fragments().iter().map(|it| (it.number, it.datanode)));
             located.datanodes.extend(located.fragments.iter().map(|&(_, datanode)| datanode));
+            located.nonces.extend(block.pieces().take(located.datanodes.len()).map(|(_, nonce)| nonce));
         }
         Ok(located)
     }

@@ -98,7 +98,7 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
             offset: 0,
             bytes: 7,
             reads_on: false,
-            passer: None,
+            relay: None,
         }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
         let Ok(datanode::Response::Ranges { tables: ranges, .. }) = answer else { panic!("{answer:?}") };
@@ -130,7 +130,7 @@ async fn a_decoded_range_shows_nothing_that_was_overwritten_or_cut_off() {
     assert_eq!(others.len(), 10);
     for (_, name) in others {
         let permit = ReadPermit::Reader(block.tickets.clone());
-        let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: false, passer: None };
+        let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: false, relay: None };
         // Parity and labels are summed as if they lay beyond the block's end.
         let ranges = [range(0, 2 * CHUNK)].into_iter().chain((2..32).map(|place| range(place * CHUNK, CHUNK)));
         let channel = target.channel::<DatanodeProtocol>(&eve.network, &name);
@@ -164,7 +164,7 @@ async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
                 offset: 0,
                 bytes: bytes as u32,
                 reads_on: false,
-                passer: None,
+                relay: None,
             };
             let channel = target.channel::<DatanodeProtocol>(&eve.network, &block.datanodes[0]);
             let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;

@@ -141,6 +141,11 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                 datanode::Request::Get(ranges) => {
                     ranges.iter_mut().for_each(|range| range.permit = ReadPermit::Writer(ticket.clone()));
                 }
+                datanode::Request::GetRouted(ranges) => {
+                    for range in ranges {
+                        (range.asked.permit, range.block.id) = (ReadPermit::Writer(ticket.clone()), ticket.claim.block);
+                    }
+                }
                 datanode::Request::SignAgain(wild)
                 | datanode::Request::AskAfter(wild)
                 | datanode::Request::Renew(wild)
@@ -149,7 +154,7 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                     *wild = ticket.clone()
                 }
                 datanode::Request::SignAgain(_) | datanode::Request::AskAfter(_) | datanode::Request::Renew(_) => {}
-                datanode::Request::PutFrom { .. } | datanode::Request::AskAddress | datanode::Request::Crowd(_) => {}
+                datanode::Request::PutFrom { .. } | datanode::Request::AskAddress | datanode::Request::GetPiece(_) => {}
                 datanode::Request::PutFragment(_)
                 | datanode::Request::GetFragment(_)
                 | datanode::Request::Witness(_) => {}
