@@ -35,7 +35,13 @@ type Verdict<T = ()> = Result<T, String>;
 
 /// From the fewest that can code a block, to enough for a rack to be lost.
 pub fn add_datanodes(knobs: &mut Knobs, dice: &Dice) {
-    let ((count, racks), first) = (dice.pick(&[(15, 15), (16, 8), (18, 9), (24, 6)]), knobs.datanodes[0].clone());
+    let (count, racks) = dice.pick(&[(15, 15), (16, 8), (18, 9), (24, 6)]);
+    set_datanodes(knobs, count, racks);
+}
+
+/// Each is on a machine of its own.
+pub fn set_datanodes(knobs: &mut Knobs, count: usize, racks: usize) {
+    let first = knobs.datanodes[0].clone();
     let config = |number| {
         let name: NodeName = format!("dn{number}").parse().expect("it is a plain name");
         pactfs_datanode::Config {
@@ -54,7 +60,7 @@ fn path(text: &str) -> FsPath {
     text.parse().expect("it is a path")
 }
 
-async fn set_coding(client: &Client, path: FsPath, coding: Coding) -> pactfs_types::Result<()> {
+pub async fn set_coding(client: &Client, path: FsPath, coding: Coding) -> pactfs_types::Result<()> {
     let change = AttributeChange { coding: Some(coding), ..AttributeChange::default() };
     client.run(vec![Op::SetAttributes { path, change }]).await.map(drop)
 }

@@ -17,6 +17,7 @@
 //! scripts/simulate 0 --seeds 10000 --members
 //! scripts/simulate 0 --seeds 10000 --leases
 //! scripts/simulate 0 --seeds 10000 --open-files
+//! scripts/simulate 0 --seeds 10000 --routes
 //! scripts/simulate 4711 --log debug
 //! ```
 //!
@@ -28,6 +29,7 @@
 //! | `jobs` | the jobs that they submit, and how their commands behave |
 //! | `readers` | with `--reads`: jobs that read what others change, and are resumed and submitted again |
 //! | `streams` | with `--streams`: long streams, which must survive a fault at any point of a block |
+//! | `routes` | with `--routes`: crowds of readers, whose datanodes pass pieces to one another |
 //! | `coding` | with `--coding` and `--fragments`: erasure coding, under the usual faults and under its own |
 //! | `batch_record` | with `--batch`: which runs of batch scripts began, and what they wrote |
 //! | `members` | with `--members`: adding and retiring namenodes, under the usual faults |
@@ -57,6 +59,7 @@ mod nemesis;
 mod operator;
 mod readers;
 mod rollback;
+mod routes;
 #[cfg(test)]
 mod scripts;
 mod story;
@@ -169,6 +172,13 @@ pub fn run_streams(seed: u64) -> RunReport {
     let world = World::adjusted(seed, |knobs| streams::adjust(knobs, &Dice::new(!seed)));
     tracing::debug!("{:?}", world.knobs);
     world.run(streams::tell(world.clone()))
+}
+
+/// Strikes at datanodes while all machines read the same files through them.
+pub fn run_routes(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| routes::adjust(knobs, &Dice::new(!seed)));
+    tracing::debug!("{:?}", world.knobs);
+    world.run(routes::tell(world.clone()))
 }
 
 /// As [`run`], in a larger cluster whose files are coded, and now and then decoded.

@@ -79,6 +79,11 @@ struct Arguments {
     /// Keep files open meanwhile, which must read the same whatever becomes of them.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members", "leases"])]
     open_files: bool,
+    // Covers routed reads; that gain has no figure. Off, since it needs dozens of datanodes. Turn it on after a change to the
+    // datanode's routes or the client's fetching. See journal/routes.md.
+    /// Have all machines read the same files, while the datanodes that pass them on fail.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members", "leases", "open_files"])]
+    routes: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -112,6 +117,7 @@ fn main() -> ExitCode {
         Arguments { batch: true, .. } => pactfs_sim::run_batch,
         Arguments { leases: true, .. } => pactfs_sim::run_leases,
         Arguments { open_files: true, .. } => pactfs_sim::run_open_files,
+        Arguments { routes: true, .. } => pactfs_sim::run_routes,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

@@ -85,7 +85,7 @@ struct Stream {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Harm {
+pub enum Harm {
     Kill,
     CutPower,
     Pause,
@@ -238,32 +238,9 @@ impl Story {
         let coordinator = wiretap.lock().view.as_ref().map(|view| world.machine(view.coordinator));
         let deposed = coordinator.filter(|_| victims.is_empty() || dice.percent(20));
         let struck = victims.into_iter().map(|it| (it, harm)).chain(deposed.map(|it| (it, dice.pick(&harms[..4]))));
-        join_all(Vec::from_iter(struck).into_iter().map(|(machine, harm)| self.harm(machine, harm))).await;
+        join_all(Vec::from_iter(struck).into_iter().map(|(machine, kind)| self::harm(&self.world, machine, kind)))
+            .await;
         world.machines.iter().for_each(|machine| self.world.start(machine.name));
-    }
-
-    async fn harm(&self, machine: &Machine, harm: Harm) {
-        let world @ World { dice, fabric, host, .. } = &*self.world;
-        tracing::info!(victim = %machine.name, "FAULT: {harm:?}");
-        world.count(format!("streams struck by {harm:?} of a {}", machine.role.name()));
-        let (process, is_silent) = (machine.process(), matches!(harm, Harm::CutPower | Harm::CutOff));
-        let everybody = world.machines.iter().map(|it| it.name).chain([world.director.name]);
-        let to = everybody.filter(|_| is_silent).collect();
-        let _silence = fabric.sever(LinkCut { from: vec![machine.name], to, loses_frames: false });
-        match harm {
-            Harm::Kill => machine.kill(),
-            Harm::CutPower => {
-                machine.kill();
-                machine.disk().with_image(|image| image.lose_power(dice));
-            }
-            Harm::Pause => process.iter().for_each(|process| process.pause()),
-            Harm::CutOff => {}
-            Harm::FillDisk => machine.disk().set_full(true),
-        }
-        host.sleep(dice.millis(1..=10_000)).await;
-        machine.disk().set_full(false);
-        process.iter().for_each(|process| process.resume());
-        self.world.start(machine.name);
     }
 
     /// The writer is idle for longer than a datanode keeps a copy unasked, and may outlive every disk that had one.
@@ -341,6 +318,31 @@ impl Stream {
         }
         Ok(())
     }
+}
+
+/// It lasts for up to ten seconds.
+pub async fn harm(world: &Arc<World>, machine: &Machine, harm: Harm) {
+    let World { dice, fabric, host, .. } = &**world;
+    tracing::info!(victim = %machine.name, "FAULT: {harm:?}");
+    world.count(format!("struck by {harm:?} of a {}", machine.role.name()));
+    let (process, is_silent) = (machine.process(), matches!(harm, Harm::CutPower | Harm::CutOff));
+    let everybody = world.machines.iter().map(|it| it.name).chain([world.director.name]);
+    let to = everybody.filter(|_| is_silent).collect();
+    let _silence = fabric.sever(LinkCut { from: vec![machine.name], to, loses_frames: false });
+    match harm {
+        Harm::Kill => machine.kill(),
+        Harm::CutPower => {
+            machine.kill();
+            machine.disk().with_image(|image| image.lose_power(dice));
+        }
+        Harm::Pause => process.iter().for_each(|process| process.pause()),
+        Harm::CutOff => {}
+        Harm::FillDisk => machine.disk().set_full(true),
+    }
+    host.sleep(dice.millis(1..=10_000)).await;
+    machine.disk().set_full(false);
+    process.iter().for_each(|process| process.resume());
+    world.start(machine.name);
 }
 
 fn holds_no_block(datanode: &Machine) -> bool {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use pactfs_sim::{
     EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_leases, run_members,
-    run_open_files, run_patched, run_reads, run_scattered, run_streams,
+    run_open_files, run_patched, run_reads, run_routes, run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -19,6 +19,7 @@ const CODING_SEEDS: u64 = 80;
 const FRAGMENT_SEEDS: u64 = 120;
 const LEASE_SEEDS: u64 = 100;
 const OPEN_FILE_SEEDS: u64 = 80;
+const ROUTE_SEEDS: u64 = 40;
 const STREAM_SEEDS: u64 = 150;
 
 #[test]
@@ -135,6 +136,18 @@ fn a_coded_block_survives_four_losses_and_any_fault_while_its_fragments_are_made
 fn an_open_file_keeps_its_version_and_is_told_of_changes_under_every_kind_of_fault() {
     let must_happen = ["reads of old versions after a failover", "open files lost with their sessions"];
     check_seeds(run_open_files, OPEN_FILE_SEEDS, &must_happen);
+}
+
+#[test]
+fn a_crowd_reads_the_right_bytes_while_the_datanodes_on_its_routes_fail() {
+    let must_happen = [
+        "crowds at coded blocks",
+        "crowds that lost a whole group",
+        "pieces asked for with 3 hops left",
+        "struck by Pause of a datanode",
+        "struck by Kill of a datanode",
+    ];
+    check_seeds(run_routes, ROUTE_SEEDS, &must_happen);
 }
 
 #[test]

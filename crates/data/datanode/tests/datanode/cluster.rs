@@ -42,7 +42,10 @@ pub fn read_ticket(block: &Block, bearer: &Identity, validity: Validity) -> Sign
     MASTER_KEY.for_tickets().sign(ReadTicket { block: block.id, ranges, bearer: Bearer::of(bearer), validity })
 }
 
-pub struct Cluster(Authority);
+/// With every datanode that has been started, each on a machine of its own.
+pub struct Cluster(Authority, Listed);
+
+type Listed = Arc<parking_lot::Mutex<Vec<datanode::DatanodeInfo>>>;
 
 /// A datanode, with a coordinator of its own and a client, alice.
 pub struct Node {
@@ -58,7 +61,7 @@ pub struct Node {
 
 impl Cluster {
     pub fn new() -> Self {
-        Self(Authority::generate().unwrap())
+        Self(Authority::generate().unwrap(), Listed::default())
     }
 
     fn network(&self, identity: &Identity) -> Arc<dyn Network> {
@@ -78,11 +81,27 @@ impl Cluster {
         let namenode =
             NamenodeAddress { name: "nn1".parse().unwrap(), addr: listener.addr(), peer_addr: String::new() };
         let (sender, reports) = mpsc::channel(1);
-        let coordinator = serve(&host, listener, move |call| coordinate(call, sender.clone()));
+        let listed = self.1.clone();
+        let coordinator = serve(&host, listener, move |call| coordinate(call, sender.clone(), listed.clone()));
 
         let network = self.network(&Identity::new(Role::Datanode, name));
         let listener = network.listen("127.0.0.1:0")?;
         let (name, addr) = (name.parse().unwrap(), listener.addr());
+        self.1.lock().push(datanode::DatanodeInfo {
+            name,
+            addr: addr.clone(),
+            host: format!("{name}"),
+            rack: "rack".to_owned(),
+            disputed_rack: None,
+            live: true,
+            draining: false,
+            sickness: None,
+            used_bytes: 0,
+            free_bytes: 0,
+            in_maintenance: false,
+            fetching: false,
+            scrub_age_ms: None,
+        });
         let config = Config {
             name,
             addr: addr.clone(),
@@ -111,6 +130,7 @@ impl Cluster {
 async fn coordinate(
     call: Call<CoordinatorProtocol>,
     reports: mpsc::Sender<(Report, oneshot::Sender<Orders>)>,
+    listed: Listed,
 ) -> Reply<CoordinatorProtocol> {
     let response = match call.request {
         coordinator::Request::AwaitReign { after, .. } if after < NOW.reign => {
@@ -124,6 +144,7 @@ async fn coordinate(
                 Err(_) => return Reply::new(Err(coordinator::Refusal::Busy("not now".to_owned()))),
             }
         }
+        coordinator::Request::Datanodes => coordinator::Response::Datanodes(listed.lock().clone()),
         _ => std::future::pending().await,
     };
     Reply::new(Ok(response))

@@ -2,12 +2,12 @@
 
 mod cluster;
 mod crashes;
-mod crowds;
 mod disk;
 mod hoarding;
 mod leftovers;
 mod orders;
 mod restarts;
+mod routes;
 mod store;
 mod support;
 mod tickets;

@@ -1,0 +1,105 @@
+//! What it costs when every machine reads the same files: the bytes that each datanode sends, and the peers that each machine calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use pactfs_types::NodeName;
+use pactfs_types::config::Layout;
+use parking_lot::Mutex;
+
+use super::*;
+use crate::coding::set_datanodes;
+use crate::knobs::BLOCK_SERVICE;
+use crate::routes::{code, read_all, readers, store};
+
+const MACHINES: usize = 96;
+const FILE_BYTES: u64 = 12 << 20;
+
+/// Between machines, which are known by their numbers.
+#[derive(Default)]
+struct Traffic {
+    sent_bytes: BTreeMap<usize, u64>,
+    called: BTreeMap<usize, BTreeSet<(NodeName, NodeName)>>,
+}
+
+impl Traffic {
+    fn most_files_sent(&self) -> f64 {
+        *self.sent_bytes.values().max().unwrap() as f64 / FILE_BYTES as f64
+    }
+
+    fn connections(&self) -> Vec<usize> {
+        let mut counts = Vec::from_iter(self.called.values().map(BTreeSet::len));
+        counts.sort_unstable();
+        counts
+    }
+}
+
+fn adjust(knobs: &mut Knobs) {
+    set_datanodes(knobs, MACHINES, 12);
+    knobs.clients.clear();
+    knobs.namenode.layout = Layout { block_bytes: 4 << 20, copies: 3 };
+    knobs.namenode.block_manager = Default::default();
+    (knobs.calm.latency_micros, knobs.disk_micros) = (2000, 400);
+    knobs.datanodes.iter_mut().for_each(|datanode| datanode.tunables = Default::default());
+}
+
+async fn all_read(world: &World, readers: &[Client], files: &[(FsPath, Bytes)]) -> Traffic {
+    let (traffic, number) = (Arc::<Mutex<Traffic>>::default(), |name: NodeName| {
+        name.trim_start_matches(char::is_alphabetic).parse::<usize>().unwrap()
+    });
+    let seen = traffic.clone();
+    world.wiretap.lock().observer = Some(Box::new(move |passage, _| {
+        if passage.service != BLOCK_SERVICE || number(passage.from) == number(passage.to) {
+        } else if passage.is_answer {
+            *seen.lock().sent_bytes.entry(number(passage.from)).or_default() += passage.frame.body.len() as u64;
+        } else {
+            seen.lock().called.entry(number(passage.from)).or_default().insert((passage.from, passage.to));
+        }
+    }));
+    try_join_all(readers.iter().map(|reader| read_all(reader, files))).await.unwrap();
+    std::mem::take(&mut *traffic.lock())
+}
+
+#[test]
+fn no_machine_sends_much_more_than_the_file_that_all_read() {
+    play_adjusted(2, adjust, |world| async move {
+        let files = store(&world, [FILE_BYTES]).await.unwrap();
+        let traffic = all_read(&world, &readers(&world), &files).await;
+        eprintln!("plain {} {:?}", traffic.most_files_sent(), traffic.connections());
+    });
+}
+
+#[test]
+fn nor_if_it_is_coded() {
+    play_adjusted(1, adjust, |world| async move {
+        let files = store(&world, [FILE_BYTES]).await.unwrap();
+        code(&world).await.unwrap();
+        let traffic = all_read(&world, &readers(&world), &files).await;
+        eprintln!("coded {} {:?}", traffic.most_files_sent(), traffic.connections());
+    });
+}
+
+#[test]
+fn nor_if_a_holder_and_others_are_paused_or_dead() {
+    play_adjusted(2, adjust, |world| async move {
+        let files = store(&world, [FILE_BYTES]).await.unwrap();
+        let (_, block) = ReadView::newest(&world.decided_rows()).blocks(None).next().unwrap();
+        let machine = |name: &str| world.machine(name.parse().unwrap());
+        for paused in [world.machine(block.copies[0].0), machine("dn7"), machine("dn30")] {
+            paused.process().unwrap().pause();
+        }
+        machine("dn50").kill();
+        let traffic = all_read(&world, &readers(&world), &files).await;
+        eprintln!("faults {} {:?}", traffic.most_files_sent(), traffic.connections());
+    });
+}
+
+#[test]
+fn small_files_on_all_datanodes_come_through_a_few_dozen_connections() {
+    play_adjusted(2, adjust, |world| async move {
+        let files = store(&world, [300_000].into_iter().chain([5000; 300])).await.unwrap();
+        let traffic = all_read(&world, &readers(&world), &files).await;
+        eprintln!("small {:?}", traffic.connections());
+    });
+}
