@@ -42,6 +42,8 @@ use crate::{BlockId, CopyId, FilesystemId, Incarnation, NodeName, Position, Reig
 
 /// The most items in any one list of a report or of orders.
 pub const ITEMS_MAX: usize = 4096;
+/// A datanode runs so many fetches of large blocks at once. Any more wait, so that it need not wait for its next order.
+pub const LARGE_FETCHES_MAX: usize = 4;
 /// How long a request of `fsck` waits for the end of its work. It is well within any timeout of the caller's.
 pub const POLL_WAIT: Duration = Duration::from_millis(100);
 
@@ -225,7 +227,7 @@ pub struct Orders {
     pub revoked: Vec<TxnId>,
     /// Each is deleted only if its nonce matches, and is ordered again until it is reported in [`News::deleted`].
     pub delete: Vec<CopyId>,
-    /// The block manager limits how many run at once, so the datanode starts each as it comes.
+    /// The block manager limits how many a datanode has at once. See also [`LARGE_FETCHES_MAX`].
     pub fetch: Vec<Fetch>,
     /// Replaces any check that is still running.
     pub check: Option<Check>,

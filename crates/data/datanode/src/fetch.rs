@@ -17,12 +17,12 @@ use pactfs_coding::Cell;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
 use pactfs_net::backoff;
-use pactfs_types::block_manager::{Fetch, Source};
+use pactfs_types::block_manager::{Fetch, LARGE_FETCHES_MAX, Source};
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
 use pactfs_types::{BlockId, CopyId, checksum};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::coding::gather::Gathering;
 use crate::coding::transfer::FragmentTransfer;
@@ -32,6 +32,8 @@ use crate::store::{BlockPart, BlockStore, WholeBlock};
 const PIECES_IN_FLIGHT: usize = 4;
 /// Compaction makes this much of a new block at a time, and reads each chunk of its sources once for that.
 const WINDOW_BYTES: u32 = 8 * PART_BYTES;
+/// A fetch of more than this counts as large.
+const SMALL_FETCH_BYTES_MAX: u64 = 8 << 20;
 
 /// How often the store is told that more parts are on their way.
 const REMINDER_GAP: Duration = Duration::from_secs(1);
@@ -47,6 +49,7 @@ pub struct Fetcher {
     store: Arc<BlockStore>,
     peers: Arc<Peers>,
     fragments: Arc<FragmentTransfer>,
+    large_fetches: Semaphore,
 }
 
 /// At most a part's worth of one source.
@@ -60,12 +63,20 @@ struct FetchPiece {
 
 impl Fetcher {
     pub fn new(fragments: Arc<FragmentTransfer>) -> Self {
-        Self { host: fragments.host.clone(), store: fragments.store.clone(), peers: fragments.peers.clone(), fragments }
+        Self {
+            host: fragments.host.clone(),
+            store: fragments.store.clone(),
+            peers: fragments.peers.clone(),
+            fragments,
+            large_fetches: Semaphore::new(LARGE_FETCHES_MAX),
+        }
     }
 
     /// Returns the copy once it is whole and durable, or says why it was given up.
     pub async fn fetch(&self, order: &Order) -> Result<CopyId, String> {
-        let block = order.borrow().block;
+        let (block, bytes) =
+            (order.borrow().block, order.borrow().ranges.iter().map(|it| u64::from(it.bytes)).sum::<u64>());
+        let _turn = if bytes > SMALL_FETCH_BYTES_MAX { self.large_fetches.acquire().await.ok() } else { None };
         tokio::select! {
             biased;
             made = self.make_copy(order) => made,

@@ -17,7 +17,7 @@ use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::{Copier, addresses};
 use crate::placement::{PlacementRequest, breadth_floor, breadth_of};
-use crate::registry::{Datanode, Registry};
+use crate::registry::{DatanodeTable, Registry};
 use crate::rollback::RollbackGuard;
 use crate::transactions::Transactions;
 use crate::watches::Watches;
@@ -162,8 +162,10 @@ impl Compactor {
             return;
         }
         for target in targets {
-            let is_busy = |it: &Datanode| it.is_live() && !self.copier.has_room(it);
-            while self.registry.read().is(target, is_busy) {
+            let is_busy = |registry: &DatanodeTable| {
+                registry.is(target, |it| it.is_live() && !self.copier.has_room(registry, it))
+            };
+            while is_busy(&self.registry.read()) {
                 self.context.tick().await;
             }
             let Some(fetch) = self.gathering_order(block, run, target) else { return };

@@ -23,7 +23,8 @@ pub struct Config {
     pub fetch_bytes_per_second: u64,
     /// What each datanode that is too full sheds in a second, unasked. At 0 only an administrator rebalances.
     pub rebalance_bytes_per_second: u64,
-    /// A datanode that is fetching this many blocks, or this many bytes, is given no more.
+    /// A datanode that is fetching this many blocks, or this many bytes, is given no more. But the bytes do not limit a
+    /// machine to fewer than a few blocks.
     pub fetches_max: u32,
     pub fetching_bytes_max: u64,
     /// A fetch of which nothing is heard for this long has failed.

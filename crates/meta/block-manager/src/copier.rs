@@ -187,7 +187,7 @@ impl Copier {
         }
         let registry = self.registry.read();
         let mut fetches = self.fetches.lock();
-        readers.retain(|&name| registry.is(name, |it| fetches.has_room(it, now, &self.context.config)));
+        readers.retain(|&name| registry.is(name, |it| fetches.has_room(&registry, it, now, &self.context.config)));
         let is_due = fetches.targets(id).is_empty() && !fetches.is_resting(id);
         // At random, since one may fail every time, as for lack of room.
         if is_due
@@ -259,7 +259,8 @@ impl Copier {
             let group = sites.first().map(|site| registry.takers_around(site.host, REPAIR_GROUP_HOSTS_MIN));
             let suits_well = |it: &Datanode| suits(it, least) && has_its_share_free(&registry, it);
             let takers = group.filter(|&group| draw(group, suits_well, rng).is_some()).unwrap_or(registry.takers());
-            let has_room = |it: &Datanode| suits(it, least) && fetches.has_room(it, now, &self.context.config);
+            let has_room =
+                |it: &Datanode| suits(it, least) && fetches.has_room(&registry, it, now, &self.context.config);
             let drawn = std::iter::from_fn(|| draw(takers, has_room, rng)).take(TARGET_CHOICES);
             let Some(target) = drawn.min_by_key(|it| fetches.fetching_bytes(it.name)) else { return TopUp::Busy };
             let order = self.repair_order(&registry, &fetches, target.name, &block);
@@ -383,8 +384,8 @@ impl Copier {
         self.planner.jobs().expire(&registry, now);
     }
 
-    pub fn has_room(&self, target: &Datanode) -> bool {
-        self.fetches.lock().has_room(target, self.context.host.now(), &self.context.config)
+    pub fn has_room(&self, registry: &DatanodeTable, target: &Datanode) -> bool {
+        self.fetches.lock().has_room(registry, target, self.context.host.now(), &self.context.config)
     }
 
     pub fn is_busy(&self, target: NodeName) -> bool {

@@ -2,12 +2,15 @@
 //!
 //! Limits are per fetching datanode, so the whole cluster repairs faster the larger it is. What each source has
 //! been asked for is counted too, since the busiest one sets the pace.
+//!
+//! One large block at a time would leave a link idle whenever its source was busy. So however large they are, a machine is given
+//! [`LARGE_FETCHES_MAX`] blocks, and one more that waits there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pactfs_host::Instant;
-use pactfs_types::block_manager::{Fetch, ITEMS_MAX, Source};
+use pactfs_types::block_manager::{Fetch, ITEMS_MAX, LARGE_FETCHES_MAX, Source};
 use pactfs_types::ticket::TICKET_LIFE_MS;
 use pactfs_types::{BlockId, NodeName};
 use smallvec::SmallVec;
@@ -59,16 +62,24 @@ fn first_source(fetch: &Fetch) -> Option<&String> {
 
 impl Fetches {
     /// A datanode that has not reported yet has none, for its first report is off cue and abandons its fetches.
-    pub fn has_room(&self, target: &Datanode, now: Instant, config: &Config) -> bool {
+    pub fn has_room(&self, registry: &DatanodeTable, target: &Datanode, now: Instant, config: &Config) -> bool {
         // It may be the only place that there is for a copy.
         let fetches_max = if target.sickness().is_some() { 1 } else { config.fetches_max as usize };
         target.presence == Presence::Reporting
             && fetches_max > 0
             && self.by_datanode.get(&target.name).is_none_or(|intake| {
                 intake.running.len() < ITEMS_MAX.min(fetches_max)
-                    && intake.running_bytes < config.fetching_bytes_max
+                    && (intake.running_bytes < config.fetching_bytes_max
+                        || self.running_beside(registry, target) <= LARGE_FETCHES_MAX)
                     && intake.paid_until <= now + config.heartbeat
             })
+    }
+
+    /// The fetches of its whole machine.
+    fn running_beside(&self, registry: &DatanodeTable, target: &Datanode) -> usize {
+        let disks = registry.takers().on_hosts(target.site.host..=target.site.host);
+        let others = (0..disks.count()).map(|nth| disks.nth(nth).name).filter(|&name| name != target.name);
+        others.chain([target.name]).filter_map(|name| self.by_datanode.get(&name)).map(|it| it.running.len()).sum()
     }
 
     pub fn is_busy(&self, target: NodeName) -> bool {
@@ -216,5 +227,36 @@ impl Fetches {
         self.failed.expire(now);
         self.resting.retain(|_, retry| *retry > now);
         self.rereads.retain(|_, (at, _)| now < *at + 2 * REREAD_GAP_MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::block_manager::SourceRange;
+
+    use super::*;
+
+    /// How many blocks each of these datanodes of one machine is given, if they are offered in turn and none ends.
+    fn blocks_given<const N: usize>(disks: [&str; N], block_bytes: u32) -> [usize; N] {
+        let registry = DatanodeTable::of(&disks.map(|disk| format!("{disk}@r/h")).join(" "));
+        let config = Config { fetch_bytes_per_second: u64::MAX, ..Config::default() };
+        let (mut fetches, names, now) =
+            (Fetches::default(), disks.map(|disk| disk.parse().unwrap()), Instant::default());
+        for (index, name) in (0..200).zip(names.into_iter().cycle()) {
+            if fetches.has_room(&registry, registry.get(name).unwrap(), now, &config) {
+                let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block_bytes, zeros_after: 0 }];
+                let block = BlockId { index, ..BlockId::default() };
+                fetches.start(name, Fetch { block, checksum: None, sources: Vec::new(), ranges }, None, now, &config);
+            }
+        }
+        names.map(|name| fetches.take_orders(name).len())
+    }
+
+    #[test]
+    fn a_machine_is_given_five_large_blocks_or_one_for_each_disk() {
+        assert_eq!(blocks_given(["a"], 64 << 20), [5]);
+        assert_eq!(blocks_given(["a", "b"], 64 << 20), [3, 2]);
+        assert_eq!(blocks_given(["a", "b", "c", "d", "e", "f"], 64 << 20), [1; 6]);
+        assert_eq!(blocks_given(["a"], 1 << 20), [32]);
     }
 }
