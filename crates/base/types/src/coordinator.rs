@@ -98,6 +98,8 @@ pub enum Request {
         near: Option<String>,
         avoid: Vec<NodeName>,
         stored_bytes: u64,
+        /// The first of the blocks is large and about to be sent, so it is to go where there is least other work.
+        is_large: bool,
         #[serde(with = "crate::format::Since::<6>")]
         warrant: Option<Box<Warrant>>,
     },
@@ -406,6 +408,7 @@ pub struct TicketsWanted {
     pub near: Option<String>,
     pub avoid: Vec<NodeName>,
     pub stored_bytes: u64,
+    pub is_large: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -156,7 +156,7 @@ impl Compactor {
 
     /// Has datanodes store `run` as `block`, and returns when each has done so or failed.
     async fn gather(&self, block: BlockId, run: &ExtentRun) {
-        let wish = PlacementRequest { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[] };
+        let wish = PlacementRequest { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[], backlog: None };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.context.rng()) else { return };
         if !self.keeps_spread(self.context.view(), run, targets.iter().copied()) {
             return;

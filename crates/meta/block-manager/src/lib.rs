@@ -25,7 +25,7 @@
 //! |---|---|
 //! | `wakeups` | which idle datanodes have orders waiting |
 //! | `context`, `pass`, `topology` | nothing that changes: the reign and its rows; going round an index; racks and machines |
-//! | `health`, `registry`, `placement` | which datanodes are sick; the datanodes; where copies go |
+//! | `health`, `registry`, `backlogs`, `placement` | which datanodes are sick; the datanodes; how busy their machines are; where copies go |
 //! | `bad_copies`, `receipts` | copies that are lost or corrupt; which copies a commit may count on |
 //! | `takeovers`, `transactions`, `restore`, `rollback` | the ids that each reign leapt over; which transactions are open; how far a restore has got; noticing that the namenodes have been rolled back |
 //! | `relief`, `failed_targets`, `coding` | a wish to move a copy; where repairs have failed; making, proving and listing fragments |
@@ -39,6 +39,7 @@
 //! | `unreadable` | letting datanodes remove the segments that they cannot read |
 
 mod admin;
+mod backlogs;
 mod bad_copies;
 mod census;
 mod coding;
@@ -103,6 +104,7 @@ use pactfs_types::ticket::{Custody, Key, Receipt, Signed};
 use pactfs_types::{BlockId, Error, FilesystemId, Identity, NodeName, Reign, Role, TxnId};
 
 use crate::admin::Admin;
+use crate::backlogs::Backlogs;
 use crate::bad_copies::BadCopies;
 pub use crate::census::BlockCensus;
 use crate::census::Census;
@@ -178,6 +180,7 @@ pub struct BlockManager {
     reports: Arc<Reports>,
     admin: Arc<Admin>,
     measurer: Arc<Measurer>,
+    backlogs: parking_lot::Mutex<Backlogs>,
     _passes: [Task; 13],
 }
 
@@ -255,6 +258,7 @@ impl BlockManager {
             reports,
             admin,
             measurer,
+            backlogs: Default::default(),
             _passes,
         }
     }
@@ -303,8 +307,25 @@ impl BlockManager {
 
     /// The datanodes of a write ticket: `copies` of them, the first on the host `near` if it can be, and then spares.
     pub fn place(&self, copies: u8, near: Option<&str>, avoid: &[NodeName]) -> Result<Vec<NodeName>, Refusal> {
-        let wish = PlacementRequest { copies, spares: self.context.config.spares, near, avoid };
+        let wish = PlacementRequest { copies, spares: self.context.config.spares, near, avoid, backlog: None };
         placement::place(&self.registry.read(), &wish, &mut self.context.rng())
+    }
+
+    /// As [`Self::place`], for a large block that is about to be sent.
+    pub fn place_large(&self, copies: u8, near: Option<&str>, avoid: &[NodeName]) -> Result<Vec<NodeName>, Refusal> {
+        let (registry, now) = (self.registry.read(), self.context.host.now());
+        let mut backlogs = self.backlogs.lock();
+        let backlog = |datanode: &registry::Datanode| backlogs.at(&registry, datanode, now);
+        let wish =
+            PlacementRequest { copies, spares: self.context.config.spares, near, avoid, backlog: Some(&backlog) };
+        let placed = placement::place(&registry, &wish, &mut self.context.rng())?;
+        placed
+            .iter()
+            .take(copies.into())
+            .filter_map(|&name| registry.get(name))
+            .filter(|it| Some(&*it.row.location.host) != near)
+            .for_each(|it| backlogs.note_given(it, now));
+        Ok(placed)
     }
 
     /// What a write ticket is to carry.

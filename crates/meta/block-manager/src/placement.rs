@@ -5,6 +5,9 @@
 //! space over its load. Always taking the better one would send every writer to the same place, since the figures
 //! are a heartbeat old. The cost does not depend on the size of the cluster, unless nearly all of it is unsuitable.
 //!
+//! A large block is worth more care. Each of its copies goes to the machine with the least [backlog](crate::backlogs), of several
+//! that are drawn so.
+//!
 //! The last of each disk is a reserve. A copy goes there only if its block needs that to span two racks or machines, or if
 //! no other machine has room, since a block in three racks gains far less than one in a single rack loses.
 //!
@@ -23,6 +26,8 @@ use crate::topology::{Breadth, Distance, FailureDomain, Sites};
 const STRIDES: [usize; 8] = [100_003, 230_003, 350_003, 470_021, 590_021, 710_009, 830_003, 950_009];
 /// The load at which a datanode is half as likely to be chosen as an idle one.
 const LOAD_HALVING: f64 = 16.0;
+/// A copy of a large block goes to the least busy of so many.
+const LARGE_BLOCK_CHOICES: usize = 8;
 /// A new block stays within a group of this many to twice this many hosts, on average.
 pub const GROUP_HOSTS_MIN: usize = 24;
 /// A repair may use a wider one, since its speed is in proportion to the datanodes that fetch.
@@ -82,6 +87,21 @@ pub struct PlacementRequest<'a> {
     pub near: Option<&'a str>,
     /// Datanodes that the writer had trouble with. They are named only if there are too few others.
     pub avoid: &'a [NodeName],
+    /// For a large block, how busy each datanode's machine is.
+    pub backlog: Option<&'a (dyn Fn(&Datanode) -> f64 + Sync)>,
+}
+
+impl PlacementRequest<'_> {
+    fn draw<'a>(
+        &self,
+        takers: Takers<'a>,
+        suitable: impl Fn(&Datanode) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<&'a Datanode> {
+        let Some(backlog) = self.backlog else { return draw(takers, suitable, rng) };
+        let drawn = std::iter::from_fn(|| draw(takers, &suitable, rng)).take(LARGE_BLOCK_CHOICES);
+        drawn.map(|it| (backlog(it), it)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it)
+    }
 }
 
 /// Datanodes for a new block, in order of preference: the copies, and then the spares.
@@ -106,8 +126,10 @@ pub fn place(registry: &DatanodeTable, wish: &PlacementRequest, rng: &mut impl R
         let is_spread = || Breadth::of(&sites).racks >= COPIES_MIN.into();
         let next = near
             .and_then(|host| draw(takers.on_hosts(host..=host), roomy, rng))
-            .or_else(|| draw(group?, |it| roomy(it) && far(attainable, it) && has_its_share_free(registry, it), rng))
-            .or_else(|| draw(takers, |it| roomy(it) && far(attainable, it), rng))
+            .or_else(|| {
+                wish.draw(group?, |it| roomy(it) && far(attainable, it) && has_its_share_free(registry, it), rng)
+            })
+            .or_else(|| wish.draw(takers, |it| roomy(it) && far(attainable, it), rng))
             .or_else(|| is_spread().then(|| draw(takers, |it| roomy(it) && far(Distance::SameRack, it), rng))?)
             .or_else(|| draw(takers, |datanode| welcome(datanode) && far(attainable, datanode), rng))
             // The commit will insist on this distance between two copies, whatever the writer would like.
@@ -205,7 +227,7 @@ mod tests {
     use super::*;
     use crate::registry::Presence;
 
-    const THREE: PlacementRequest = PlacementRequest { copies: 3, spares: 2, near: None, avoid: &[] };
+    const THREE: PlacementRequest = PlacementRequest { copies: 3, spares: 2, near: None, avoid: &[], backlog: None };
 
     fn names(words: &str) -> Vec<NodeName> {
         words.split_whitespace().map(|word| word.parse().unwrap()).collect()
@@ -239,7 +261,7 @@ mod tests {
         }
         let config = crate::Config { silence_max: std::time::Duration::from_secs(60), ..Default::default() };
         (0..30).for_each(|_| registry.tick(&config));
-        let wish = PlacementRequest { copies: 3, spares: 2, near: Some("a"), avoid: &[] };
+        let wish = PlacementRequest { copies: 3, spares: 2, near: Some("a"), avoid: &[], backlog: None };
         let placed = place(&registry, &wish, &mut rand::rng()).unwrap();
         assert_eq!(&*placed[3], "dn0");
     }
@@ -338,6 +360,25 @@ mod tests {
         registry.edit("tight", |it| it.gauges.free_bytes /= 10);
         let shares = shares(&placements(&registry, &THREE), 2);
         assert!(shares["busy"] < shares["a"] / 2 && shares["tight"] < shares["a"] / 2, "{shares:?}");
+    }
+
+    #[test]
+    fn large_blocks_that_all_write_at_once_go_evenly_to_the_machines_that_keep_up() {
+        let (mut registry, mut rng) = (cluster(40, 16), SmallRng::seed_from_u64(1));
+        registry.edit("dn7", |it| it.gauges.load = 20);
+        let (mut backlogs, now, mut placements) =
+            (crate::backlogs::Backlogs::default(), Default::default(), Vec::new());
+        for writer in (0..40).cycle().take(120) {
+            let (near, backlog) = (format!("node{writer}"), |it: &Datanode| backlogs.at(&registry, it, now));
+            let wish = PlacementRequest { near: Some(&near), backlog: Some(&backlog), ..THREE };
+            let placed = place(&registry, &wish, &mut rng).unwrap();
+            assert_eq!(spread(&registry, &placed[..3]), (3, 3));
+            placed[1..3].iter().for_each(|&name| backlogs.note_given(registry.get(name).unwrap(), now));
+            placements.push(placed);
+        }
+        let mut shares = shares(&placements, 3);
+        assert_eq!(shares.remove("dn7"), Some(3), "it takes only its own writer's copies");
+        assert!(shares.values().all(|share| (7..=11).contains(share)), "{shares:?}");
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
 use pactfs_types::datanode::PART_BYTES;
@@ -27,6 +27,8 @@ use super::upload::BlockUpload;
 
 /// A copy that could not be replaced is tried again after so many checks.
 const CHECKS_BETWEEN_MENDS: u32 = 8;
+/// A block whose first stretch has this many parts is worth a request to place it well.
+const LARGE_PARTS_MIN: usize = 8;
 
 pub struct BlockStream {
     plane: Arc<DataPlane>,
@@ -84,7 +86,10 @@ impl BlockStream {
     async fn prepare(&self, GatheredStretch { parts, ends_block }: GatheredStretch) -> (Stretch, StretchRoom) {
         let split =
             |GatheredPart { compressed, room: PartRoom { in_window, in_budget } }| (compressed, (in_window, in_budget));
-        let (compressing, room): (Vec<_>, _) = parts.into_iter().map(split).unzip();
+        let (compressing, room): (Vec<oneshot::Receiver<_>>, _) = parts.into_iter().map(split).unzip();
+        if self.block.parts() == 0 && compressing.len() >= LARGE_PARTS_MIN {
+            self.tickets.place_large(self.id.index, self.copies).await;
+        }
         // The runtime drops a task only as the process ends.
         let Ok((sums, parts)) = join_all(compressing).await.into_iter().collect::<Result<(Vec<_>, Vec<_>), _>>() else {
             return pending().await;

@@ -45,6 +45,7 @@ pub struct Tickets {
 struct HeldTicket {
     asked_at: Instant,
     ticket: Signed<WriteTicket>,
+    is_large: bool,
 }
 
 impl Tickets {
@@ -79,14 +80,21 @@ impl Tickets {
         }
         // Batches are aligned, so it does not matter which of their blocks asks first.
         let first = index - index % *batch;
-        let ticket = self.allocate(first, *batch, copies, deadline).await?.swap_remove((index - first) as usize);
+        let ticket =
+            self.allocate(self.wanted(first, *batch, copies), deadline).await?.swap_remove((index - first) as usize);
         *batch = (*batch * 2).min(BATCH_MAX);
         Ok(ticket)
     }
 
     /// A new ticket, placed with what is now known of the datanodes.
     pub async fn get_new(&self, index: u32, copies: u8, deadline: Instant) -> Result<Signed<WriteTicket>> {
-        Ok(self.allocate(index, 1, copies, deadline).await?.swap_remove(0))
+        Ok(self.allocate(self.wanted(index, 1, copies), deadline).await?.swap_remove(0))
+    }
+
+    /// Has a large block placed on the machines that are least busy just now. If that fails, any ticket will do for it.
+    pub async fn place_large(&self, index: u32, copies: u8) {
+        let wanted = TicketsWanted { is_large: true, ..self.wanted(index, 1, copies) };
+        _ = self.cluster.host.timeout(RENEWAL_GAP, self.allocate(wanted, self.cluster.deadline())).await;
     }
 
     /// Whether it falls to the caller to renew the tickets of all our puts to `datanode`.
@@ -103,32 +111,34 @@ impl Tickets {
     fn look_up(&self, index: u32, copies: u8) -> Option<Signed<WriteTicket>> {
         let (now, reign) = (self.cluster.host.now(), self.cluster.coordinator.reign());
         let in_hand = self.in_hand.lock();
-        let HeldTicket { asked_at, ticket } = in_hand.get(&(index, copies))?;
+        let HeldTicket { asked_at, ticket, .. } = in_hand.get(&(index, copies))?;
         (now - *asked_at < TICKET_AGE_MAX && ticket.claim.validity.reign >= reign).then(|| ticket.clone())
     }
 
-    async fn allocate(
-        &self,
-        first: u32,
-        count: u32,
-        copies: u8,
-        deadline: Instant,
-    ) -> Result<Vec<Signed<WriteTicket>>> {
+    async fn allocate(&self, wanted: TicketsWanted, deadline: Instant) -> Result<Vec<Signed<WriteTicket>>> {
         let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
-        let TicketsWanted { near, avoid, stored_bytes, .. } = self.wanted(first, count, copies);
-        let warrant = self.warrant.clone();
-        let request = Request::Allocate { txn: self.txn, first, count, copies, near, avoid, stored_bytes, warrant };
+        let TicketsWanted { first, count, copies, near, avoid, stored_bytes, is_large } = wanted;
+        let (txn, warrant) = (self.txn, self.warrant.clone());
+        let request = Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant };
         let tickets = match cluster.ask_until(&request, deadline).await? {
             Response::Tickets(tickets) if tickets.len() == count as usize => tickets,
             _ => return Err(unexpected()),
         };
-        self.keep(asked_at, copies, &tickets);
+        self.hold(asked_at, copies, &tickets, is_large);
         Ok(tickets)
     }
 
     fn wanted(&self, first: u32, count: u32, copies: u8) -> TicketsWanted {
         let (near, avoid) = (self.cluster.options.near.clone(), self.cluster.datanodes.suspects());
-        TicketsWanted { first, count, copies, near, avoid, stored_bytes: self.stored_bytes.load(Ordering::Relaxed) }
+        TicketsWanted {
+            first,
+            count,
+            copies,
+            near,
+            avoid,
+            stored_bytes: self.stored_bytes.load(Ordering::Relaxed),
+            is_large: false,
+        }
     }
 
     /// The first batch, unless that is in hand, is being asked for, or has been needed already.
@@ -139,10 +149,19 @@ impl Tickets {
     }
 
     pub fn keep(&self, asked_at: Instant, copies: u8, tickets: &[Signed<WriteTicket>]) {
+        self.hold(asked_at, copies, tickets, false);
+    }
+
+    fn hold(&self, asked_at: Instant, copies: u8, tickets: &[Signed<WriteTicket>], is_large: bool) {
         let mut in_hand = self.in_hand.lock();
         in_hand.retain(|_, earlier| asked_at - earlier.asked_at < TICKET_AGE_MAX);
         for ticket in tickets {
-            in_hand.insert((ticket.claim.block.index, copies), HeldTicket { asked_at, ticket: ticket.clone() });
+            let (key, reign) = ((ticket.claim.block.index, copies), ticket.claim.validity.reign);
+            // A batch for other blocks must not undo the placing of a large one.
+            let is_better = |held: &HeldTicket| held.is_large && held.ticket.claim.validity.reign >= reign;
+            if tickets.len() == 1 || !in_hand.get(&key).is_some_and(is_better) {
+                in_hand.insert(key, HeldTicket { asked_at, ticket: ticket.clone(), is_large });
+            }
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct BlockUpload {
     slow: BTreeSet<NodeName>,
     /// How long to wait for those before the next look for a faster datanode.
     slow_wait: Duration,
+    /// How long the block took to become safe.
+    time_to_safety: Duration,
     last_failure: Option<(NodeName, CallFailure)>,
     /// Whether a datanode could not be reached.
     has_lost_a_put: bool,
@@ -105,6 +107,7 @@ impl BlockUpload {
             puts: HedgedCalls::new(),
             running: BTreeMap::new(),
             slow: BTreeSet::new(),
+            time_to_safety: Duration::ZERO,
             last_failure: None,
             has_lost_a_put: false,
             began: BTreeMap::new(),
@@ -218,14 +221,15 @@ impl BlockUpload {
         if self.tickets_used > 1 {
             retries.note_success();
         }
+        self.time_to_safety = host.now() - started;
         if let Some(share) = share {
-            share.complete((host.now() - started) / rounds);
+            share.complete(self.time_to_safety / rounds);
         }
         // When the cluster is busy all copies are slow, and the last one no slower in proportion.
         let grace = cluster.options.last_copies_grace;
         self.start_puts();
         if !self.is_finished() && !self.awaits_only_the_silent(started) {
-            _ = host.timeout(((host.now() - started) / 2).clamp(grace, grace * 4), self.await_last_copies()).await;
+            _ = host.timeout((self.time_to_safety / 2).clamp(grace, grace * 4), self.await_last_copies()).await;
         }
         Ok(())
     }
@@ -242,10 +246,12 @@ impl BlockUpload {
     }
 
     /// Waits for the last copies. A datanode that lags far behind the others is avoided for a while, or blocks
-    /// waiting for it would come to fill the upload budget.
+    /// waiting for it would come to fill the upload budget. When all links are full every copy is slow, and to move on
+    /// would only send more. So the last may take twice as long as the others did.
     pub async fn finish(&mut self) {
         let cluster = self.plane.cluster.clone();
-        if cluster.host.timeout(cluster.options.stuck_after, self.await_last_copies()).await.is_err() {
+        let patience = self.time_to_safety.min(cluster.options.datanode_timeout).max(cluster.options.stuck_after);
+        if cluster.host.timeout(patience, self.await_last_copies()).await.is_err() {
             let lagging = self.running.keys().filter_map(|&name| cluster.datanodes.peer(name));
             lagging.for_each(|peer| peer.suspect(&"it lags behind the other copies"));
             self.await_last_copies().await;

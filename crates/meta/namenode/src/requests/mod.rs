@@ -83,8 +83,8 @@ impl Coordinator {
                     executed => Ok(Response::Executed(executed)),
                 }
             }
-            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, warrant } => {
-                let wanted = TicketsWanted { first, count, copies, near, avoid, stored_bytes };
+            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant } => {
+                let wanted = TicketsWanted { first, count, copies, near, avoid, stored_bytes, is_large };
                 self.allocate(peer, txn, warrant.as_deref(), &wanted).await.map(Response::Tickets)
             }
             Request::Abort { txn } => {

@@ -79,7 +79,7 @@ impl Coordinator {
         txn: TxnId,
         wanted: &TicketsWanted,
     ) -> Result<Vec<Signed<WriteTicket>>, Refusal> {
-        let &TicketsWanted { first, count, copies, ref near, ref avoid, .. } = wanted;
+        let &TicketsWanted { first, count, copies, ref near, ref avoid, is_large, .. } = wanted;
         let (indexes, near) = (first..first.saturating_add(count.min(ALLOCATION_MAX)), near.as_deref());
         check_copies(copies)?;
         if avoid.len() > AVOIDED_MAX || near.is_some_and(|host| host.len() > NAME_BYTES_MAX) {
@@ -92,7 +92,10 @@ impl Coordinator {
         self.check_no_rollback()?;
         let (bearer, validity, mark) = (Bearer::of(peer), self.validity(), self.block_manager.history_mark());
         let tickets = indexes.map(|index| {
-            let datanodes = self.block_manager.place(copies, near, avoid)?;
+            let datanodes = match is_large && index == first {
+                true => self.block_manager.place_large(copies, near, avoid)?,
+                false => self.block_manager.place(copies, near, avoid)?,
+            };
             Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity, mark }))
         });
         tickets.collect()

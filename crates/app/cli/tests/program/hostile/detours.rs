@@ -156,6 +156,7 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
         near: None,
         avoid: vec![],
         stored_bytes: 0,
+        is_large: false,
         warrant: None,
     };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {

@@ -102,6 +102,7 @@ async fn a_writer_may_avoid_only_so_many_datanodes() {
         near: None,
         avoid,
         stored_bytes: 0,
+        is_large: false,
         warrant: None,
     };
     let answer = eve.coordinator.call(&request, LONG).await.unwrap();

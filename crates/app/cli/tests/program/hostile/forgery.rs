@@ -203,6 +203,7 @@ async fn nobody_else_can_use_or_end_a_session() {
             near: None,
             avoid: vec![],
             stored_bytes: 0,
+            is_large: false,
             warrant: None,
         },
     ] {

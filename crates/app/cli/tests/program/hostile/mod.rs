@@ -149,6 +149,7 @@ impl Peer<'_> {
                 near: None,
                 avoid: vec![],
                 stored_bytes: 0,
+                is_large: false,
                 warrant: None,
             })
             .await

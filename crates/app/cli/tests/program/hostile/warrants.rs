@@ -132,7 +132,19 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     let allocate = async |warrant: Option<&Warrant>| {
         let (txn, warrant) = (TxnId { session, seq: 3 }, warrant.cloned().map(Box::new));
         let (near, avoid) = Default::default();
-        thief.ask(Request::Allocate { txn, first: 0, count: 1, copies: 2, near, avoid, stored_bytes: 0, warrant }).await
+        thief
+            .ask(Request::Allocate {
+                txn,
+                first: 0,
+                count: 1,
+                copies: 2,
+                near,
+                avoid,
+                stored_bytes: 0,
+                is_large: false,
+                warrant,
+            })
+            .await
     };
     allocate(Some(&warrant)).await.unwrap();
 
@@ -202,7 +214,17 @@ async fn a_failover_does_not_let_a_worker_keep_the_transactions_of_an_ended_job(
         let (txn, warrant, (near, avoid)) =
             (TxnId { session, seq }, Some(Box::new(warrant.clone())), Default::default());
         worker
-            .ask(Request::Allocate { txn, first: 0, count: 1, copies: 2, near, avoid, stored_bytes: 0, warrant })
+            .ask(Request::Allocate {
+                txn,
+                first: 0,
+                count: 1,
+                copies: 2,
+                near,
+                avoid,
+                stored_bytes: 0,
+                is_large: false,
+                warrant,
+            })
             .await
             .unwrap();
     }
