@@ -18,6 +18,7 @@ pub(crate) mod repair;
 mod rollbacks;
 mod shuffles;
 mod sick;
+mod slow_datanodes;
 mod stream_sweep;
 
 use std::sync::Arc;

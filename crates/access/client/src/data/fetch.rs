@@ -384,6 +384,7 @@ impl ChunkSpan {
                 let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
                 asked(peer.name).map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2)
                     + peer.calls_in_flight()
+                    + if peer.is_sluggish() { 3 } else { 0 }
             }
         };
         let cost = |peer: &Arc<DatanodePeer>| {
@@ -400,6 +401,7 @@ struct GetCall {
     bytes: usize,
     tickets: usize,
     asked_at: Instant,
+    had_to_dial: bool,
     /// Whether its spans have already been asked for elsewhere.
     stalled: bool,
     is_routed: bool,
@@ -452,6 +454,7 @@ impl BlockFetch<'_> {
                 *get = self.gets.len();
                 let asked_at = self.cluster.host.now();
                 self.gets.push(GetCall {
+                    had_to_dial: !peer.is_dialed(DataLane::Read),
                     peer,
                     spans: Vec::new(),
                     bytes: 0,
@@ -510,13 +513,15 @@ impl BlockFetch<'_> {
     }
 
     fn take_answer(&mut self, get: usize, answer: Result<(Response, Bytes), CallFailure>) {
-        let GetCall { peer, spans, asked_at, .. } = &self.gets[get];
+        let GetCall { peer, spans, asked_at, bytes, had_to_dial, .. } = &self.gets[get];
         // A call lasts this long only while bytes are crossing.
         let has_queued = self.cluster.host.now() - *asked_at > self.cluster.options.datanode_timeout;
         let waits_out = self.cluster.options.outages.is_some();
         let not_now = |why: &dyn fmt::Display| Err(BlockMiss::NotNow(format!("datanode {}: {why}", peer.name)));
-        if let Ok((Response::Ranges { used_disk: true, .. }, _)) = answer {
-            self.runs.note_disk_used(self.cluster.host.now());
+        match answer {
+            Ok((Response::Ranges { used_disk: true, .. }, _)) => self.runs.note_disk_used(self.cluster.host.now()),
+            Ok(_) if *bytes <= SHORT_READ_BYTES_MAX && !had_to_dial && !peer.is_near => peer.note_short_read(*asked_at),
+            _ => {}
         }
         let (ranges, mut body) = match answer {
             Ok((Response::Ranges { tables: ranges, .. }, body)) if ranges.len() == spans.len() => (Ok(ranges), body),

@@ -10,6 +10,7 @@
 //! | `peer` | calls to one datanode, and its failure detector |
 //! | `paces` | telling a datanode's slow link from our own |
 //! | `intake` | whether our reads fill our own link |
+//! | `latencies` | which datanodes answer short reads late |
 //! | `hedging` | concurrent calls, any of which may stall |
 //! | `witnesses` | telling datanodes of a commit |
 //! | `errors` | the errors of a call, as the library reports them |
@@ -19,6 +20,7 @@ pub mod datanodes;
 pub mod errors;
 pub mod hedging;
 pub mod intake;
+pub mod latencies;
 pub mod members;
 pub mod paces;
 pub mod peer;

@@ -9,6 +9,7 @@ use pactfs_types::NodeName;
 use parking_lot::Mutex;
 
 use super::intake::{EVIDENCE_AGE_MAX, Intake};
+use super::latencies::Latencies;
 
 pub const OUTLIER_FACTOR: f64 = 5.0;
 
@@ -17,6 +18,7 @@ pub struct Paces {
     /// For each datanode its bytes a second, and when that was measured.
     measured: Mutex<BTreeMap<NodeName, (f64, Instant)>>,
     pub intake: Intake,
+    pub latencies: Latencies,
 }
 
 impl Paces {

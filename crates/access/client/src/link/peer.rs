@@ -417,6 +417,16 @@ impl DatanodePeer {
         }
     }
 
+    /// See [`Latencies::note`](super::latencies::Latencies::note).
+    pub fn note_short_read(&self, asked_at: Instant) {
+        self.paces.latencies.note(self.name, self.host.now() - asked_at, self.host.now());
+    }
+
+    /// Whether its last short reads took far longer than other datanodes' do.
+    pub fn is_sluggish(&self) -> bool {
+        self.paces.latencies.is_sluggish(self.name, self.host.now())
+    }
+
     /// Whether its last answers came too slowly to give it another run.
     pub fn lags(&self) -> bool {
         self.paces.intake.is_outrun(self.name, LAG_FACTOR, self.host.now())
