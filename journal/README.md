@@ -132,7 +132,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [all-users](all-users.md) | How does one mount serve every account, when the kernel shares its caches between them? |
 | [posix](posix.md) | What did pjdfstest and fsx ask for, why is one write still refused, and how are FIFOs, extended attributes, holes and a ctime stored? |
 | [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |
-| [crowds](crowds.md) | How do all machines read one reference at once? |
+| [routes](routes.md) | How do all machines read one reference at once? |
+| [crowds](crowds.md) | How did a tracker do that, and why did it fail on 500 machines? |
 | [long-reads](long-reads.md) | Which copy should a reader ask when disks or links are the limit? |
 | [write-behind](write-behind.md) | How is an output uploaded while it is written, when it may yet change or be a temporary file? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |

@@ -1,5 +1,7 @@
 # One reference for all machines
 
+[Fixed routes](routes.md) have replaced what this page describes.
+
 ## The problem
 
 When 48 machines read one cold file they got 12 to 15% of their links. A block's three holders sent it 45 times, and with 500 machines they would send it 497 times.

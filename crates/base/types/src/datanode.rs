@@ -1,6 +1,8 @@
 //! The datanode's RPC protocol, for clients and for datanodes that copy from each other. The stored bytes of chunks
 //! travel as the call's body.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::block_manager::StoredCopy;
@@ -65,6 +67,8 @@ pub enum Request {
     GetRouted(Vec<RoutedRange>),
     /// One hop of a routed read, which is only for datanodes. Answered by `Piece`.
     GetPiece(GetPiece),
+    /// Probes a datanode that is asked for pieces. Answered by `IntakeDelay`.
+    AskIntakeDelay,
     /// Since format 4. As `Put`, for a part of a fragment. Answered by `PartTaken`, or by `Fragment` with no chunks. This and
     /// `GetFragment` are only for datanodes, which have the tickets' key and so need show no ticket.
     PutFragment(PutFragment),
@@ -253,8 +257,11 @@ pub enum Response {
         chunks: Vec<Chunk>,
         sharing: Sharing,
         /// How long the datanode took to get them.
-        waited: std::time::Duration,
+        waited: Duration,
+        intake_delay: Option<Duration>,
     },
+    /// How long pieces have lately taken to reach the datanode from peers that had them, at the median.
+    IntakeDelay(Option<Duration>),
     /// Since format 4. The stored bytes of `chunks` are the body.
     Fragment {
         stored: StoredCopy,

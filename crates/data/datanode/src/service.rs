@@ -79,6 +79,7 @@ impl BlockService {
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
             Request::GetRouted(ranges) => self.reply_with_bytes(Box::pin(self.get_routed(bearer, &ranges)).await),
             Request::GetPiece(get) => self.reply_with_bytes(Box::pin(self.get_piece(&call.peer, get)).await),
+            Request::AskIntakeDelay => Reply::new(Ok(Response::IntakeDelay(self.router.intake_delay()))),
             Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
                 Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
                 Err(refusal) => Reply::new(Err(refusal)),
@@ -234,7 +235,15 @@ impl BlockService {
         let (chunks, sharing) = self.router.serve(asker, get).await?;
         let (chunks, body) = Cell::join(&chunks);
         let body = self.backlog.owe(body.len() as u64).until_sent(body);
-        Ok((Response::Piece { chunks, sharing, waited: self.host.now() - began }, body))
+        Ok((
+            Response::Piece {
+                chunks,
+                sharing,
+                waited: self.host.now() - began,
+                intake_delay: self.router.intake_delay(),
+            },
+            body,
+        ))
     }
 
     fn reply_with_bytes(&self, answer: Result<(Response, Bytes), Refusal>) -> Reply<DatanodeProtocol> {

@@ -24,8 +24,11 @@ struct Traffic {
 }
 
 impl Traffic {
-    fn most_files_sent(&self) -> f64 {
-        *self.sent_bytes.values().max().unwrap() as f64 / FILE_BYTES as f64
+    /// Without routes, a holder of one block would send ten times the file.
+    fn assert_at_most(&self, files_sent: f64, connections: usize) {
+        let most_sent = *self.sent_bytes.values().max().unwrap() as f64 / FILE_BYTES as f64;
+        assert!(most_sent <= files_sent, "a machine has sent {most_sent} times the file");
+        assert!(self.connections().iter().all(|&count| count <= connections), "{:?}", self.connections());
     }
 
     fn connections(&self) -> Vec<usize> {
@@ -66,7 +69,7 @@ fn no_machine_sends_much_more_than_the_file_that_all_read() {
     play_adjusted(2, adjust, |world| async move {
         let files = store(&world, [FILE_BYTES]).await.unwrap();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        eprintln!("plain {} {:?}", traffic.most_files_sent(), traffic.connections());
+        traffic.assert_at_most(1.75, 24);
     });
 }
 
@@ -76,7 +79,7 @@ fn nor_if_it_is_coded() {
         let files = store(&world, [FILE_BYTES]).await.unwrap();
         code(&world).await.unwrap();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        eprintln!("coded {} {:?}", traffic.most_files_sent(), traffic.connections());
+        traffic.assert_at_most(1.5, 36);
     });
 }
 
@@ -91,7 +94,7 @@ fn nor_if_a_holder_and_others_are_paused_or_dead() {
         }
         machine("dn50").kill();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        eprintln!("faults {} {:?}", traffic.most_files_sent(), traffic.connections());
+        traffic.assert_at_most(2.75, 26);
     });
 }
 
@@ -100,6 +103,7 @@ fn small_files_on_all_datanodes_come_through_a_few_dozen_connections() {
     play_adjusted(2, adjust, |world| async move {
         let files = store(&world, [300_000].into_iter().chain([5000; 300])).await.unwrap();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        eprintln!("small {:?}", traffic.connections());
+        // The few that were served before the crowd was noticed are ahead of it, and go on reading from the holders.
+        assert!(traffic.connections()[MACHINES * 3 / 4] <= 24, "{:?}", traffic.connections());
     });
 }

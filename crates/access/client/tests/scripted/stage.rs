@@ -254,6 +254,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         | datanode::Request::AskAddress
         | datanode::Request::GetRouted(_)
         | datanode::Request::GetPiece(_)
+        | datanode::Request::AskIntakeDelay
         | datanode::Request::PutPart(_)
         | datanode::Request::Keep { .. }
         | datanode::Request::GetPart { .. } => {

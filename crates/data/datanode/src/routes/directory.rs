@@ -12,6 +12,7 @@ use pactfs_types::{NodeName, Role};
 use parking_lot::Mutex;
 
 use super::map::RouteMap;
+use super::outliers::Outliers;
 use super::peer::RoutePeer;
 
 /// An older list is refreshed in the background when it is next used.
@@ -19,8 +20,6 @@ const LIST_AGE_MAX: Duration = Duration::from_secs(30);
 /// However many holders it lacks, the list is asked for no more often than this.
 const LIST_AGE_MIN: Duration = Duration::from_secs(1);
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
-/// Fewer peers say nothing of what pace is usual.
-const PACES_MIN: usize = 4;
 
 pub struct Directory {
     host: Host,
@@ -32,6 +31,7 @@ pub struct Directory {
     refreshing: tokio::sync::Mutex<()>,
     /// Those that have been called.
     peers: Mutex<BTreeMap<NodeName, Arc<RoutePeer>>>,
+    pub outliers: Arc<Outliers>,
 }
 
 pub struct Machines {
@@ -63,8 +63,8 @@ impl Machines {
 
 impl Directory {
     pub fn new(host: Host, network: Arc<dyn Network>, link: CoordinatorLink, name: NodeName) -> Arc<Self> {
-        let (current, refreshing, peers) = Default::default();
-        Arc::new(Self { host, network, link, name, current, refreshing, peers })
+        let (current, refreshing, peers, outliers) = Default::default();
+        Arc::new(Self { host, network, link, name, current, refreshing, peers, outliers })
     }
 
     /// It waits for a new list only if there is none, or the present one lacks some of `names`.
@@ -105,15 +105,11 @@ impl Directory {
         let (_, addr) = machines.datanodes.get(&name)?;
         let channel = || Channel::new(&self.host, &self.network, addr, Role::Datanode);
         Some(
-            self.peers.lock().entry(name).or_insert_with(|| RoutePeer::new(self.host.clone(), name, channel())).clone(),
+            self.peers
+                .lock()
+                .entry(name)
+                .or_insert_with(|| RoutePeer::new(self.host.clone(), name, channel(), self.outliers.clone()))
+                .clone(),
         )
-    }
-
-    /// The median of our peers' [paces](RoutePeer::pace).
-    pub fn usual_pace(&self) -> Option<Duration> {
-        let now = self.host.now();
-        let mut paces = Vec::from_iter(self.peers.lock().values().filter_map(|peer| peer.pace(now)));
-        paces.sort_unstable();
-        (paces.len() >= PACES_MIN).then(|| paces[paces.len() / 2])
     }
 }

@@ -4,7 +4,7 @@
 //! 2. Each of those readers then asks the datanode on its own machine, its *relay*, and shows its ordinary tickets there.
 //! 3. The relay fetches whole pieces along fixed routes, which the `map` gives. Each datanode on the way fetches a piece once,
 //!    however many ask for it, and keeps it in its `cache` for some seconds.
-//! 4. A `peer` that is silent or slow is passed over, and the others of its group take its pieces.
+//! 4. A `peer` that is silent, or that `outliers` finds slow, is passed over, and the others of its group take its pieces.
 //!
 //! Only datanodes may ask for pieces, and only what datanodes have sent is cached, so no reader can plant bytes. What the relay
 //! gives a reader goes through the ticket gate and redaction, just as if it had come from the disk. Addresses come from the
@@ -13,6 +13,7 @@
 mod cache;
 mod directory;
 mod map;
+mod outliers;
 mod peer;
 
 use std::ops::Range;
@@ -66,6 +67,8 @@ struct Route {
     /// Each with the hops that it has left.
     relays: Vec<(NodeName, u8)>,
     holders: Vec<NodeName>,
+    /// Holders of other fragments, which would have to read eight.
+    decoders: Vec<NodeName>,
 }
 
 impl Router {
@@ -126,6 +129,11 @@ impl Router {
         let fetching = self.start(&machines, &block, range.clone(), Some((asker, hops_left)))?;
         let piece = fetching.await.map_err(|_| Refusal::NoCopy)?;
         Ok((piece.chunks.to_vec(), self.sharing_of(&block, range.start, piece.sharing)))
+    }
+
+    /// See [`Response::IntakeDelay`].
+    pub fn intake_delay(&self) -> Option<Duration> {
+        self.directory.outliers.intake_delay(self.host.now())
     }
 
     pub async fn tidy(self: Arc<Self>) {
@@ -208,8 +216,7 @@ impl Router {
         let is_sound = |name| self.directory.peer(machines, name).is_some_and(|it| !it.is_silent() && !it.is_slow());
         relays.drain(..relays.iter().position(|&(name, _)| is_sound(name)).unwrap_or(relays.len()));
         holders.sort_by_key(|&holder| machines.machine_of(holder) != Some(machines.own));
-        holders.extend(decoders);
-        Route { machines: machines.clone(), relays, holders }
+        Route { machines: machines.clone(), relays, holders, decoders }
     }
 
     async fn fetch(&self, block: &RoutedBlock, range: Range<u32>, route: Route) -> Option<Piece> {
@@ -225,11 +232,16 @@ impl Router {
                 Err(_) => tried += 1,
             }
         }
-        // A holder is left only if it is silent, since the next is likely to be as busy and costs a new connection.
-        let mut holders = Vec::from_iter(route.holders.iter().filter_map(|&name| peer(name)));
-        while let Some(best) = (0..holders.len()).min_by_key(|&place| holders[place].is_silent()) {
+        // Any holder will do at the end of a route, so one that is passed over costs only a new connection.
+        let mut holders = Vec::from_iter(route.holders.iter().chain(&route.decoders).filter_map(|&name| peer(name)));
+        let is_slow = |holder: &Arc<RoutePeer>| holder.is_slow() || route.decoders.contains(&holder.name);
+        while let Some(best) = (0..holders.len()).min_by_key(|&at| (holders[at].is_silent(), is_slow(&holders[at]))) {
             let holder = holders.remove(best);
-            let give_up = if holders.iter().all(RoutePeer::is_silent) { GiveUp::Never } else { GiveUp::IfSilent };
+            let give_up = match holders.iter().map(|other| (other.is_silent(), is_slow(other))).min() {
+                Some((false, false)) => GiveUp::IfSilentOrSlow,
+                Some((false, true)) => GiveUp::IfSilent,
+                _ => GiveUp::Never,
+            };
             let fetched = if holder.name == self.name {
                 let chunks = self.read_own_copy(block, range.clone()).await;
                 chunks.map(|chunks| Piece { chunks: chunks.into(), sharing: Sharing::default() })
@@ -254,13 +266,15 @@ impl Router {
         let request = Request::GetPiece(GetPiece { block: block.clone(), offset: range.start, hops_left });
         let asked_at = self.host.now();
         let (answer, body) = peer.call(&request, give_up, self.timeout).await.map_err(|_| Refusal::Busy)?;
-        let Response::Piece { chunks, sharing, waited } = answer? else { return Err(Refusal::Corrupt) };
+        let Response::Piece { chunks, sharing, waited, intake_delay } = answer? else { return Err(Refusal::Corrupt) };
         if !checksum::matches(block.id, range.clone(), &chunks, &body) {
             return Err(Refusal::Corrupt);
         }
-        if range.len() == PIECE_BYTES as usize && hops_left > 0 {
-            peer.note_piece(asked_at + waited, self.directory.usual_pace());
+        let (outliers, now) = (&self.directory.outliers, self.host.now());
+        if range.len() == PIECE_BYTES as usize {
+            outliers.note_piece(peer.name, asked_at + waited, now);
         }
+        outliers.note_intake_delay(peer.name, intake_delay, now);
         Ok(Piece { chunks: Cell::split(&chunks, &body).into(), sharing })
     }
 

@@ -1,7 +1,7 @@
 //! Calls to one other datanode for pieces, and the failure detector that says when to go round it.
 //!
 //! A piece may rightly take long, since the peer may have to fetch it first. So we wait for as long as the peer is alive and
-//! not *slow*, and trust it to find its own way round whatever it waits for.
+//! not [slow](super::outliers), and trust it to find its own way round whatever it waits for.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,29 +13,27 @@ use pactfs_types::NodeName;
 use pactfs_types::datanode::{DatanodeProtocol, Refusal, Request, Response};
 use parking_lot::Mutex;
 
+use super::outliers::Outliers;
+
 /// Silence is counted in ticks, so that a pause of our own counts for little.
 const TICK: Duration = Duration::from_millis(100);
-const SILENT_TICKS_MAX: u32 = 5;
-/// The same for a peer that we have not heard for [`CONNECTION_LIFE`], and so may have to dial.
-const DIALING_TICKS_MAX: u32 = 15;
+/// On a full link TCP may lose a packet twice, and then sends nothing for 600 ms.
+const SILENCE_MAX: Duration = Duration::from_millis(800);
+/// On slower links, silence may last for this many times as long as a piece usually takes.
+const SILENT_PIECES_MAX: u32 = 12;
+/// This is added for a peer that we have not heard for [`CONNECTION_LIFE`], and so may have to dial.
+const DIAL_TIME: Duration = Duration::from_millis(700);
 const CONNECTION_LIFE: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often a silent peer is probed.
+/// How often a peer that we go round is probed.
 const PROBE_GAP: Duration = Duration::from_millis(500);
-
-/// A peer is slow if [`LATE_PIECES_MAX`] pieces in a row have taken it this many times as long as is usual.
-const LATENESS_FACTOR: u32 = 4;
-const LATE_PIECES_MAX: u32 = 3;
-/// A quicker piece may owe its lateness to one wait for a processor.
-const LATE_TIME_MIN: Duration = Duration::from_millis(40);
-const SLOW_TIME: Duration = Duration::from_secs(3);
-const PACE_LIFE: Duration = Duration::from_secs(5);
 
 pub struct RoutePeer {
     pub name: NodeName,
     host: Host,
     channel: Channel<DatanodeProtocol>,
     health: Mutex<Health>,
+    outliers: Arc<Outliers>,
 }
 
 #[derive(Default)]
@@ -44,11 +42,6 @@ struct Health {
     is_silent: bool,
     is_probing: bool,
     probed_at: Instant,
-    last_piece_at: Instant,
-    /// The time that it has lately taken to send a piece that it had.
-    pace: Option<Duration>,
-    late_pieces: u32,
-    slow_until: Instant,
 }
 
 /// What ends a call early, besides a connection that stands still.
@@ -60,45 +53,29 @@ pub enum GiveUp {
 }
 
 impl RoutePeer {
-    pub fn new(host: Host, name: NodeName, channel: Channel<DatanodeProtocol>) -> Arc<Self> {
-        Arc::new(Self { name, host, channel, health: Mutex::default() })
+    pub fn new(host: Host, name: NodeName, channel: Channel<DatanodeProtocol>, outliers: Arc<Outliers>) -> Arc<Self> {
+        Arc::new(Self { name, host, channel, health: Mutex::default(), outliers })
     }
 
     pub fn addr(&self) -> &str {
         self.channel.addr()
     }
 
-    /// A silent peer stays so until it answers a probe, which this sends now and then.
+    /// A silent peer stays so until it answers a probe.
     pub fn is_silent(self: &Arc<Self>) -> bool {
-        let Health { is_silent, probed_at, .. } = *self.health.lock();
-        if is_silent && self.host.now() - probed_at >= PROBE_GAP {
+        let is_silent = self.health.lock().is_silent;
+        self.probe_now_and_then_if(is_silent)
+    }
+
+    pub fn is_slow(self: &Arc<Self>) -> bool {
+        self.probe_now_and_then_if(self.outliers.is_slow(self.name, self.host.now()))
+    }
+
+    fn probe_now_and_then_if(self: &Arc<Self>, is_avoided: bool) -> bool {
+        if is_avoided && self.host.now() - self.health.lock().probed_at >= PROBE_GAP {
             self.probe();
         }
-        is_silent
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.host.now() < self.health.lock().slow_until
-    }
-
-    pub fn pace(&self, now: Instant) -> Option<Duration> {
-        let health = self.health.lock();
-        health.pace.filter(|_| now - health.last_piece_at < PACE_LIFE)
-    }
-
-    /// Notes the arrival of a whole piece, which the peer had at `since`. `usual` is the median pace of our peers.
-    pub fn note_piece(&self, since: Instant, usual: Option<Duration>) {
-        let (now, health) = (self.host.now(), &mut *self.health.lock());
-        let time = now - since.max(std::mem::replace(&mut health.last_piece_at, now));
-        health.pace = Some(health.pace.map_or(time, |pace| (pace + time) / 2));
-        let is_late = usual.is_some_and(|usual| time > LATE_TIME_MIN.max(usual * LATENESS_FACTOR));
-        health.late_pieces = if is_late { health.late_pieces + 1 } else { 0 };
-        if health.late_pieces >= LATE_PIECES_MAX {
-            if now >= health.slow_until {
-                tracing::info!(datanode = %self.name, ?time, ?usual, "routing round a slow datanode");
-            }
-            health.slow_until = now + SLOW_TIME;
-        }
+        is_avoided
     }
 
     pub async fn call(
@@ -122,14 +99,16 @@ impl RoutePeer {
 
     async fn fails(self: &Arc<Self>, give_up: GiveUp) {
         let signs_of_life = || (self.health.lock().heard_at, self.channel.bulk_bytes());
-        let (mut seen, mut silent_ticks) = (signs_of_life(), 0);
+        let (mut seen, mut silence) = (signs_of_life(), Duration::ZERO);
         loop {
             self.host.sleep(TICK).await;
-            silent_ticks = if std::mem::replace(&mut seen, signs_of_life()) == seen { silent_ticks + 1 } else { 0 };
-            let is_connected = seen.0.is_some_and(|heard_at| self.host.now() - heard_at < CONNECTION_LIFE);
-            if silent_ticks >= if is_connected { SILENT_TICKS_MAX } else { DIALING_TICKS_MAX } {
+            let (now, is_quiet) = (self.host.now(), std::mem::replace(&mut seen, signs_of_life()) == seen);
+            silence = if is_quiet { silence + TICK } else { Duration::ZERO };
+            let is_connected = seen.0.is_some_and(|heard_at| now - heard_at < CONNECTION_LIFE);
+            let patience = || SILENCE_MAX.max(self.outliers.usual_pace(now).unwrap_or_default() * SILENT_PIECES_MAX);
+            if is_quiet && silence >= patience() + if is_connected { Duration::ZERO } else { DIAL_TIME } {
                 self.note_silent();
-            } else if silent_ticks > 0 {
+            } else if is_quiet {
                 self.probe();
             }
             if self.is_silent() || (give_up == GiveUp::IfSilentOrSlow && self.is_slow()) {
@@ -145,7 +124,10 @@ impl RoutePeer {
         }
         let peer = self.clone();
         self.host.detach(async move {
-            if peer.channel.call(&Request::Get(Vec::new()), PROBE_TIMEOUT).await.is_ok() {
+            if let Ok(Ok(Response::IntakeDelay(delay))) =
+                peer.channel.call(&Request::AskIntakeDelay, PROBE_TIMEOUT).await
+            {
+                peer.outliers.note_intake_delay(peer.name, delay, peer.host.now());
                 peer.note_alive();
             }
             let mut health = peer.health.lock();
