@@ -10,7 +10,7 @@ use crate::checksum::{BlockSum, Chunk};
 use crate::coding::Fragment;
 use crate::format::Since;
 use crate::history::CommitMark;
-use crate::routes::{GetPiece, RoutedRange, Sharing};
+use crate::routes::{GetPiece, RoutedBlock, Sharing};
 use crate::ticket::{Claim, ExtentProof, PagesTicket, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
 
@@ -209,6 +209,14 @@ pub struct BlockRange {
     pub reads_on: bool,
     /// The datanode to which the reader would send a `GetRouted` instead. Only with this can it be refused as `Crowded`.
     pub relay: Option<NodeName>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoutedRange {
+    pub asked: BlockRange,
+    pub block: RoutedBlock,
+    /// The reader expects to ask for so many of the following bytes too. They are fetched now, if its tickets name them.
+    pub ahead_bytes: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

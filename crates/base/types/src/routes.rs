@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{self, CHUNK_BYTES};
 use crate::coding::{FRAGMENTS, Fragment};
 use crate::config::{BLOCK_BYTES_MAX, COPIES_MAX};
-use crate::datanode::BlockRange;
 use crate::{BlockId, NodeName};
 
 /// Datanodes pass blocks to one another in pieces of at most this size.
@@ -63,14 +62,6 @@ impl RoutedBlock {
         let piece_at = move |offset: u32| (offset < range.end.min(self.bytes)).then(|| self.piece_at(offset));
         std::iter::successors(piece_at(range.start), move |piece| piece_at(piece.end))
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RoutedRange {
-    pub asked: BlockRange,
-    pub block: RoutedBlock,
-    /// The reader expects to ask for so many of the following bytes too. They are fetched now, if its tickets name them.
-    pub ahead_bytes: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,10 +12,10 @@ use pactfs_types::block_manager::StoredCopy;
 use pactfs_types::checksum::Chunk;
 use pactfs_types::datanode::{
     AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, GetFragment, Put, PutFragment, PutPart,
-    Refusal, Request, Response,
+    Refusal, Request, Response, RoutedRange,
 };
 use pactfs_types::history::CommitMark;
-use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, RoutedRange};
+use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;

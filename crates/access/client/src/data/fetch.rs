@@ -25,9 +25,9 @@ use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS, cut_at_fragments};
 use pactfs_types::datanode::{
-    BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, SMALL_BLOCK_BYTES_MAX,
+    BlockRange, GET_BYTES_MAX, ReadPermit, Refusal, Request, Response, RoutedRange, SMALL_BLOCK_BYTES_MAX,
 };
-use pactfs_types::routes::{self, RoutedBlock, RoutedRange};
+use pactfs_types::routes::{self, RoutedBlock};
 use pactfs_types::{BlockId, NodeName, Result, checksum};
 
 use super::codec::Codec;

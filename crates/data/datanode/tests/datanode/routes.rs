@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
-use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal, Request, Response};
-use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, Holder, PIECE_BYTES, RoutedBlock, RoutedRange};
+use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal, Request, Response, RoutedRange};
+use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, Holder, PIECE_BYTES, RoutedBlock};
 use pactfs_types::ticket::ReadTicket;
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, Node, alice, read_ticket};
