@@ -356,13 +356,13 @@ impl ChunkSpan {
         }
     }
 
-    fn as_routed(&self, crowds: &Crowds) -> Option<RoutedRange> {
-        let (Routing { block, .. }, range) = (self.routing.as_ref()?, &self.want.range);
-        let ReadPermit::Reader(tickets) = &self.permit else { return None };
+    fn as_routed(&self, crowds: &Crowds) -> RoutedRange {
+        let (Routing { block, .. }, range) = (self.routing.as_ref().expect("it has had a relay"), &self.want.range);
+        let tickets = if let ReadPermit::Reader(tickets) = &self.permit { &tickets[..] } else { &[] };
         let named = tickets.iter().flat_map(|ticket| &ticket.claim.ranges).filter(|it| it.contains(&range.end));
         let named_bytes = named.map(|named| named.end - range.end).max().unwrap_or(0);
         let ahead_bytes = crowds.note_read(block, range).min(named_bytes);
-        Some(RoutedRange { asked: self.as_asked(), block: RoutedBlock::clone(block), ahead_bytes })
+        RoutedRange { asked: self.as_asked(), block: RoutedBlock::clone(block), ahead_bytes }
     }
 
     /// The place in `untried` of the copy to ask next. `asked` gives the bytes that are about to be asked of a datanode.
@@ -473,7 +473,7 @@ impl BlockFetch<'_> {
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let (spans, peer) = (get.spans.iter().map(|&index| &self.spans[index]), get.peer.clone());
             if get.is_routed {
-                let request = Request::GetRouted(spans.filter_map(|span| span.as_routed(self.crowds)).collect());
+                let request = Request::GetRouted(spans.map(|span| span.as_routed(self.crowds)).collect());
                 let call = async move { peer.call_routed(&request).await };
                 self.calls.start(key, call, get.peer.clone().stalled_routed_read());
                 continue;
