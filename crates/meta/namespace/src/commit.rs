@@ -1,31 +1,31 @@
 //! The write phase of optimistic concurrency control: committing a transaction into the open batch.
 //!
 //! [`Draft::commit`] validates the transaction, works out what its edits do to the newest version of each file, checks
-//! the quotas, and writes the resulting rows. If any of that fails, the batch is left as it was.
+//! the quotas, and writes the resulting rows together with those that were [prepared](crate::preparation). If any of that fails,
+//! the batch is left as it was.
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{FILE_BYTES_MAX, Kind};
 use pactfs_types::{BlockId, Error, Format, InodeId, Result, TxnId};
 
 use crate::limits::{COMMIT_BYTES_MAX, too_large};
 use crate::rows::eras::{CHEAP_ERAS_MAX, ERAS_MAX, Shape};
 use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
-use crate::rows::key::{Key, Table};
+use crate::rows::key::Table;
 use crate::rows::quotas::subject_of;
 use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::trees::{FolderQuota, folder_of};
-use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode, InodeActivity, add};
 use crate::sequencer::Draft;
-use crate::sequencer::blocks::{NewBlock, References};
+use crate::sequencer::blocks::{Block, NewBlock, References};
 use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
 use crate::sequencer::deferred_work::DeferredWork;
+use crate::sequencer::prepared::BuiltRows;
 use crate::sequencer::totals::Totalling;
 use crate::transaction::census::Census;
 use crate::transaction::{FileEdits, Merge, Patch, RowHash, Touch, Transaction};
@@ -43,9 +43,6 @@ const BRIEF_FOLDERS_MAX: usize = 256;
 
 /// If a file's other names take more work than this to rule out, the count that its transaction made is relied on.
 const CENSUS_WORK_MAX: usize = 512;
-
-/// A transaction's own blocks, by index.
-type NewBlocks<'b> = BTreeMap<u32, &'b NewBlock>;
 
 /// A file's edits, worked out against its newest rows.
 struct FileChange<'t> {
@@ -79,16 +76,32 @@ impl Draft {
         blocks: &[NewBlock],
         must_wait: Option<impl FnOnce(Vec<RowHash>) -> bool>,
     ) -> Result<()> {
+        let prepared = transaction.prepared.as_deref();
+        prepared.into_iter().for_each(|prepared| self.take_prefetched(prepared));
         let merge = if transaction.has_writes() { transaction.validate(self)? } else { Merge::default() };
         self.check_last_links(transaction)?;
-        let blocks: NewBlocks<'_> = blocks.iter().map(|block| (block.index, block)).collect();
-        self.check_unheard_of(transaction.id(), &blocks)?;
+        self.check_unheard_of(transaction.id(), blocks)?;
+        let fits =
+            |built: &&BuiltRows| merge.is_empty() && built.settings == self.row_settings() && built.blocks == blocks;
+        let built_here;
+        let built = match prepared.and_then(|prepared| prepared.built.as_ref()).filter(fits) {
+            Some(built) => built,
+            None => {
+                built_here = transaction.build_rows(&merge, blocks, self.row_settings(), self.now_ns)?;
+                &built_here
+            }
+        };
+        built.references.older_blocks().try_for_each(|block| self.check_is_kept(transaction, block))?;
+        let by_index = LazyCell::new(|| BTreeMap::from_iter(blocks.iter().map(|block| (block.index, block))));
         let mut files = BTreeMap::new();
         let (mut allowance, mut cut_allowance) = (EXTENTS_REPLACED_MAX, self.thresholds.cut_extents_max);
-        for (file, content) in transaction.contents() {
+        for (file, content) in transaction.contents().filter(|(file, _)| !built.files.contains_key(file)) {
             let file = merge.inode(file);
-            let change = self.prepare_file(transaction, file, content, allowance, cut_allowance)?;
-            self.check_blocks(transaction, &change, &blocks)?;
+            let change = self.plan_file(transaction, file, content, allowance, cut_allowance)?;
+            for extent in change.patch.extents() {
+                transaction.check_is_stored(extent, &by_index)?;
+                self.check_is_kept(transaction, extent.block)?;
+            }
             let is_dear = change.era_from.is_some_and(|cut| change.old.eras_before(cut) >= CHEAP_ERAS_MAX);
             let scanned = change.replaced.len() + if is_dear { self.thresholds.cut_extents_max } else { 0 };
             allowance = allowance.saturating_sub(scanned);
@@ -97,9 +110,9 @@ impl Draft {
             files.insert(file, change);
         }
         let sizes = |file| files.get(&file).map(|change| (change.old.size, change.patch.size_over(change.old.size)));
-        let charges = self.charges_within_quotas(transaction, &merge, sizes)?;
+        let charges = self.charges_within_quotas(transaction, &merge, &built.charges, sizes)?;
         self.fetch_loans(transaction, &mut files)?;
-        let pins = self.pin_changes(transaction)?;
+        let pins = if built.changes_rules { self.pin_changes(transaction)? } else { Default::default() };
         let keeps_tombstones = !self.named_snapshots.is_empty() || !pins.made.is_empty();
 
         let bytes_max = self.bytes() + COMMIT_BYTES_MAX.saturating_sub(charges.bytes());
@@ -109,8 +122,10 @@ impl Draft {
                 draft.count_departures(&mut totals, transaction.rows(&merge));
             }
             draft.turn_fates(transaction, keeps_tombstones);
-            draft.apply(transaction, &merge, &files, &blocks);
-            draft.total_within_quotas(&mut totals, transaction, &files)?;
+            draft.apply(transaction, &merge, built, &files);
+            if draft.may_have_totals || built.changes_rules {
+                draft.total_within_quotas(&mut totals, transaction, &files)?;
+            }
             if draft.bytes() > bytes_max {
                 return Err(Error::no_space(too_large(transaction.id())));
             }
@@ -123,10 +138,11 @@ impl Draft {
             self.awaited_trees = self.left_uncounted(&totals, transaction.rows(&merge));
         }
         applied?;
-        self.charge(charges);
-        let quotas = transaction.writes.rows.rows.range(Key::new(Table::Quota).all());
+        self.charge(&charges);
+        let quotas = built.rows.iter().filter(|(key, _)| built.changes_rules && key.is_in(Table::Quota));
         quotas.for_each(|(key, _)| self.note_quota_changed(&subject_of(key)));
-        self.note_author(transaction, &merge);
+        let writer = self.authors.writer(transaction.user(), transaction.label());
+        built.authored.iter().for_each(|&row| self.authors.note(row, &writer));
         self.note_pin_changes(pins);
         Ok(())
     }
@@ -155,18 +171,17 @@ impl Draft {
         &mut self,
         transaction: &Transaction,
         merge: &Merge,
+        built: &BuiltRows,
         files: &BTreeMap<InodeId, FileChange<'_>>,
-        blocks: &NewBlocks<'_>,
     ) {
-        self.write_rows(transaction, merge);
+        built.rows.iter().for_each(|(key, value)| self.write(key.clone(), value.clone()));
+        built.finished_blocks.iter().for_each(|(id, block)| self.count_block(*id, None, Some(block)));
         transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
         transaction.shifts(merge).for_each(|(file, folder, shift)| self.shift_home(file, folder, shift));
-        let mut references = References::default();
-        for block in blocks.values() {
-            references.admit(BlockId { txn: transaction.id(), index: block.index }, block);
-        }
+        let mut references = built.references.clone();
         for (inode, touch) in transaction.touches(merge) {
-            let fragments = files.get(&inode).map_or(0, |change| self.apply_file(inode, change, &mut references));
+            let fragments = files.get(&inode).map(|change| self.apply_file(inode, change, &mut references));
+            let fragments = fragments.or(built.files.get(&inode).copied()).unwrap_or(0);
             let appends = files.get(&inode).is_some_and(|change| change.holes.is_empty());
             self.merge_activity(transaction, inode, &touch, fragments, appends);
         }
@@ -203,23 +218,6 @@ impl Draft {
         Ok(())
     }
 
-    /// Writes the transaction's own rows, and gives each new file its birthplace. Names sort before inodes.
-    fn write_rows(&mut self, transaction: &Transaction, merge: &Merge) {
-        let mut birthplaces = BTreeMap::new();
-        for (key, mut value) in transaction.rows(merge) {
-            if let Some(row) = value.as_mut().filter(|_| self.format >= Format(4)) {
-                if let Some(folder) = DirEntry::folder(&key) {
-                    let DirEntry { inode, kind } = decode(row);
-                    birthplaces
-                        .extend((kind != Kind::Dir && transaction.made(inode)).then(|| (Inode::key(inode), folder)));
-                } else if let born_in @ Some(_) = birthplaces.remove(&key) {
-                    *row = Inode { born_in, ..decode(row) }.encoded();
-                }
-            }
-            self.write(key, value);
-        }
-    }
-
     fn fetch_loans(&self, transaction: &Transaction, files: &mut BTreeMap<InodeId, FileChange<'_>>) -> Result<()> {
         let mut allowance = EXTENTS_REPLACED_MAX;
         for change in files.values_mut() {
@@ -232,18 +230,7 @@ impl Draft {
         Ok(())
     }
 
-    fn note_author(&mut self, transaction: &Transaction, merge: &Merge) {
-        let writer = self.authors.writer(transaction.user(), transaction.label());
-        // Nobody can have read the rows of a new inode. But a rival's merge may meet a name in a new folder.
-        let is_new = |key: &Key| key.is_in(Table::Inode) && transaction.made(key.parts().take());
-        let rows = transaction.rows(merge).map(|(key, _)| key).filter(|key| !is_new(key));
-        let changed =
-            transaction.touches(merge).filter(|(inode, touch)| touch.can_spoil_a_read() && !transaction.made(*inode));
-        rows.chain(changed.map(|(inode, _)| InodeActivity::key(inode)))
-            .for_each(|key| self.authors.note(&key, &writer));
-    }
-
-    fn prepare_file<'t>(
+    fn plan_file<'t>(
         &self,
         transaction: &Transaction,
         file: InodeId,
@@ -346,32 +333,21 @@ impl Draft {
     }
 
     /// A second row would replace the first, and with it the count of the extents that refer to the block.
-    fn check_unheard_of(&self, txn: TxnId, blocks: &NewBlocks<'_>) -> Result<()> {
-        match blocks.keys().map(|&index| BlockId { txn, index }).find(|&block| self.view().block(block).is_some()) {
+    fn check_unheard_of(&self, txn: TxnId, blocks: &[NewBlock]) -> Result<()> {
+        match blocks
+            .iter()
+            .map(|new| BlockId { txn, index: new.index })
+            .find(|&block| self.view().block(block).is_some())
+        {
             Some(block) => Err(Error::invalid(format!("block {block} has been committed before"))),
             None => Ok(()),
         }
     }
 
-    /// No extent may point at bytes that are not stored.
-    fn check_blocks(&self, transaction: &Transaction, change: &FileChange<'_>, blocks: &NewBlocks<'_>) -> Result<()> {
-        for extent in change.patch.extents() {
-            let block = extent.block;
-            if block.txn != transaction.id() {
-                // A clone. Its pin has kept the block, but data must not rest on that alone.
-                self.view().block(block).ok_or_else(|| transaction.snapshot_lost())?;
-                continue;
-            }
-            match blocks.get(&block.index) {
-                Some(new) if new.copies.len() >= COPIES_MIN.into() => {
-                    if extent.block_offset + extent.bytes > new.bytes {
-                        return Err(Error::invalid(format!("a write names bytes past the end of block {block}")));
-                    }
-                }
-                _ => return Err(Error::invalid(format!("block {block} lacks receipts from {COPIES_MIN} datanodes"))),
-            }
-        }
-        Ok(())
+    /// For a block that a clone refers to. The clone's pin has kept it, but data must not rest on that alone.
+    fn check_is_kept(&self, transaction: &Transaction, block: BlockId) -> Result<()> {
+        let is_kept = block.txn == transaction.id() || self.view().row(&Block::key(block)).is_some();
+        if is_kept { Ok(()) } else { Err(transaction.snapshot_lost()) }
     }
 
     /// Returns how many fragments it made.

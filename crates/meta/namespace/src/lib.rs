@@ -12,7 +12,7 @@
 //! | `rows`, `limits` | what the rows hold, their keys, reading them through a [`ReadView`], and the size of a commit |
 //! | `sequencer` | the open batch, and the changes made without a transaction: reference counts, garbage collection, deferred work, folding, compaction |
 //! | `transaction` | the filesystem's operations, the read set and the write set, and validation |
-//! | `charges`, `named_pins`, `staging`, `commit` | turning a valid transaction into changes to the open batch |
+//! | `charges`, `named_pins`, `staging`, `preparation`, `commit` | turning a valid transaction into changes to the open batch |
 //! | `consistency` | checking that the rows agree with each other |
 //!
 //! Everything here is synchronous and deterministic. It reads no clock, and does no I/O but reading the store.
@@ -27,6 +27,7 @@ mod hoards;
 mod limits;
 mod named_pins;
 mod path_search;
+mod preparation;
 mod rows;
 mod schedules;
 mod sequencer;

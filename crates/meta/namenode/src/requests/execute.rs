@@ -5,7 +5,8 @@
 //!    the transaction.
 //! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
 //!    [memory](crate::memory) for them.
-//! 3. [`Coordinator::commit`] queues the transaction for the sequencer, through [`Coordinator::sequence`], and waits.
+//! 3. [`Coordinator::commit`] calls [`Coordinator::sequence`], which [prepares](super::preparing) the transaction's new rows,
+//!    queues it for the sequencer, and waits.
 //! 4. [`Coordinator::decide`] runs in the sequencer. It checks a worker's warrant again, the receipts of new blocks and
 //!    the disk reserve, has the reads validated and the quotas checked, and adds the writes and the outcome to the batch.
 //! 5. Once that batch is on every member's disk, `commit` tells the auditor, and answers the client.
@@ -23,7 +24,7 @@ use pactfs_namespace::{Draft, ReadView, Transaction};
 use pactfs_types::audit::AuditOutcome;
 use pactfs_types::coordinator::{Execute, Executed, Outcome, Refusal, Start};
 use pactfs_types::op::{Step, StepResult};
-use pactfs_types::{BlockId, Error, ErrorKind, Identity};
+use pactfs_types::{Error, ErrorKind, Identity};
 
 use super::end::expired;
 use super::retry::PendingCommit;
@@ -292,6 +293,7 @@ impl Coordinator {
             return Err(Refusal::NotCoordinator);
         };
         self.audit(requester, &mut progress, decision.audit_outcome());
+        progress.transaction.iter_mut().for_each(Transaction::unprepare);
 
         let ended = |progress: &mut TxnProgress, outcome| {
             progress.transaction = None;
@@ -356,17 +358,10 @@ impl Coordinator {
             Some(failure) => Err(failure.clone()),
             None if !transaction.has_writes() => Ok(()),
             None => {
-                let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
-                for index in transaction.blocks_named().into_iter().map(|named| named.index) {
-                    let receipts = progress.receipts.get(&index).map_or(&[][..], Vec::as_slice);
-                    match self.block_manager.judge_receipts(BlockId { txn, index }, receipts) {
-                        Some(block) => blocks.push(block),
-                        None => lacking.push(index),
-                    }
-                }
-                if !lacking.is_empty() {
-                    return Some(Decision::NeedCopies(lacking));
-                }
+                let blocks = match self.judge_blocks(transaction, &progress.receipts) {
+                    Ok(blocks) => blocks,
+                    Err(lacking) => return Some(Decision::NeedCopies(lacking)),
+                };
                 let mut recall = None;
                 let must_wait = self.folder_leases.may_be_out().then_some(|written| {
                     recall = self.folder_leases.recall(written);

@@ -15,6 +15,7 @@ mod folder_leases;
 pub(crate) mod gateways;
 mod leases;
 mod namenodes;
+mod preparing;
 mod query;
 mod quotas;
 mod retry;

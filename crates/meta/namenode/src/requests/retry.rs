@@ -99,6 +99,7 @@ impl Coordinator {
         let mut turn = None;
         loop {
             let long_commit = if is_long { Some(self.admit_long_commit(&pending.open.user).await) } else { None };
+            pending = self.prepare(pending, &mut permit).await;
             let may_lose = pending.steps.rerunnable.is_some() && losses < LOSSES_MAX;
             let runs_alone = may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE;
             let enough_for_room = self.host.now() - asked >= ROOM_WAIT_MAX;

@@ -44,6 +44,10 @@ pub(crate) struct Stretch {
 }
 
 impl Shape {
+    pub fn of(size: u64) -> Self {
+        Self { size, ..Self::default() }
+    }
+
     pub fn all_in(era: u64) -> Self {
         Self { size: 0, eras: vec![(era, 0)], log: None }
     }

@@ -7,6 +7,7 @@ use std::iter;
 use std::ops::Range;
 
 use pactfs_store::Row;
+use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::config::BLOCK_BYTES_MIN;
 use pactfs_types::format::Since;
@@ -14,6 +15,7 @@ use pactfs_types::{BlockId, InodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::eras::{Shape, Stretch};
+use crate::rows::format_for;
 use crate::rows::key::{Key, Table};
 use crate::rows::view::{ReadView, decode};
 
@@ -89,6 +91,11 @@ pub(crate) struct BlockUse {
 }
 
 impl ExtentRow {
+    /// Its row, in the earliest format that holds all of it.
+    pub fn encoded(&self) -> RowValue {
+        format_for(self.coding != Coding::None).apply(|| RowValue::encoding(self))
+    }
+
     pub fn block_use(&self) -> BlockUse {
         BlockUse { furthest: self.extent, bytes: self.extent.bytes.into(), copies: self.copies, coding: self.coding }
     }

@@ -21,6 +21,7 @@ pub(crate) trait Latest {
 pub struct DecidedRows {
     pub(crate) store: Store,
     pub(crate) recent: RecentWrites,
+    pub(crate) coded_bytes_min: u32,
 }
 
 impl Latest for DecidedRows {

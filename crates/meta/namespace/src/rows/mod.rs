@@ -17,6 +17,7 @@ pub(crate) mod patch_log;
 pub(crate) mod patches;
 pub(crate) mod quotas;
 pub(crate) mod recent_writes;
+pub(crate) mod row_cache;
 pub(crate) mod snapshot;
 pub(crate) mod staged;
 pub(crate) mod tombstones;

@@ -106,6 +106,10 @@ impl RunStack {
         Self { runs: oldest_first.into_iter().map(|run| (run, 0)).collect() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     /// The first write that shows in `range`, cut to what shows there. `range` must start no earlier than the last one did.
     pub fn first_in(&mut self, range: Range<u64>) -> Option<(PatchWrite, PatchSource)> {
         let (run, write) = self.find(range)?;

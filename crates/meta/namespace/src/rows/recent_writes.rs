@@ -27,9 +27,18 @@ impl RecentWrites {
     }
 
     /// Extents and the copies on datanodes are most of all writes, and are scanned rather than looked up. They get no slot.
-    fn slot(&self, key: &Key) -> Option<&AtomicU64> {
+    pub fn slot_of(key: &Key) -> Option<u32> {
         let has_slot = !key.is_in(Table::Extent) && !key.is_in(Table::Held);
-        has_slot.then(|| &self.slots[FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS])
+        has_slot.then(|| (FxBuildHasher.hash_one(&key[..]) as usize % Self::SLOTS) as u32)
+    }
+
+    fn slot(&self, key: &Key) -> Option<&AtomicU64> {
+        Self::slot_of(key).map(|slot| &self.slots[slot as usize])
+    }
+
+    /// Whether no key of these slots has been written after `position`.
+    pub fn are_unwritten_since(&self, slots: &[u32], position: Position) -> bool {
+        self.start <= position && slots.iter().all(|&slot| self.slots[slot as usize].load(Relaxed) <= position.0)
     }
 
     pub fn note(&self, key: &Key, position: Position) {

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use crate::rows::key::Key;
 use crate::rows::patch_index::PatchIndex;
 use crate::rows::recent_writes::RecentWrites;
+use crate::rows::row_cache::RowCache;
 
 /// Changes that the store does not hold. `None` removes a row.
 pub(crate) struct Overlay {
@@ -47,16 +48,22 @@ pub(crate) fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>)
     }
 }
 
+/// What speeds up the sequencer's reads.
+pub(crate) struct Shortcuts {
+    /// Tells which layers cannot hold a key.
+    pub recent: RecentWrites,
+    pub rows: RowCache,
+    /// It may have patches that are never decided, and so cannot be the store's.
+    pub patches: PatchIndex,
+}
+
 #[derive(Clone, Copy)]
 pub struct ReadView<'a> {
     store: &'a Store,
     at: Position,
     /// Oldest first.
     layers: &'a [Overlay],
-    /// Tells which layers cannot hold a key.
-    recent: Option<&'a RecentWrites>,
-    /// For the patches that it has read, if the layers can hold any.
-    own_index: Option<&'a PatchIndex>,
+    shortcuts: Option<&'a Shortcuts>,
 }
 
 impl<'a> ReadView<'a> {
@@ -67,15 +74,15 @@ impl<'a> ReadView<'a> {
 
     /// A snapshot, which the caller keeps pinned. Rows without history show their newest value.
     pub fn at(store: &'a Store, at: Position) -> Self {
-        Self { store, at, layers: &[], recent: None, own_index: None }
+        Self { store, at, layers: &[], shortcuts: None }
     }
 
     pub(crate) fn under(self, layers: &'a [Overlay]) -> Self {
         Self { layers, ..self }
     }
 
-    pub(crate) fn guided_by(self, recent: &'a RecentWrites, own_index: &'a PatchIndex) -> Self {
-        Self { recent: Some(recent), own_index: Some(own_index), ..self }
+    pub(crate) fn guided_by(self, shortcuts: &'a Shortcuts) -> Self {
+        Self { shortcuts: Some(shortcuts), ..self }
     }
 
     /// The store's rows at one position, which no later batch changes. Nothing pins it, so rows may go missing.
@@ -88,7 +95,7 @@ impl<'a> ReadView<'a> {
     }
 
     pub(crate) fn own_index(self) -> Option<&'a PatchIndex> {
-        self.own_index
+        self.shortcuts.map(|shortcuts| &shortcuts.patches)
     }
 
     /// The index of decided patches that all readers of this store share.
@@ -97,7 +104,16 @@ impl<'a> ReadView<'a> {
     }
 
     pub fn row(self, key: &Key) -> Option<Row> {
-        let latest = self.recent.map_or(Position::NEWEST, |recent| recent.latest_possible(key));
+        match self.shortcuts {
+            Some(Shortcuts { recent, rows, .. }) => {
+                rows.get_or_read(key, || self.read(key, recent.latest_possible(key)))
+            }
+            None => self.read(key, Position::NEWEST),
+        }
+    }
+
+    /// No layer after `latest` has the key.
+    fn read(self, key: &Key, latest: Position) -> Option<Row> {
         for layer in self.layers.iter().rev().skip_while(|layer| layer.position > latest) {
             if let Some(value) = layer.rows.get(key) {
                 return value.clone().map(|value| Row { written: layer.position, value });

@@ -29,24 +29,28 @@ impl Authors {
         self.last.get_or_insert_with(|| Arc::new(Writer { user: user.name.clone(), task: task.cloned() })).clone()
     }
 
-    pub fn note(&mut self, key: &Key, writer: &Arc<Writer>) {
+    pub fn hash(key: &Key) -> u64 {
+        FxBuildHasher.hash_one(&key[..])
+    }
+
+    pub fn note(&mut self, hash: u64, writer: &Arc<Writer>) {
         if self.young.len() == GENERATION_ROWS {
             std::mem::swap(&mut self.young, &mut self.old);
             self.young.clear();
         }
-        self.young.insert(FxBuildHasher.hash_one(&key[..]), writer.clone());
+        self.young.insert(hash, writer.clone());
     }
 
     /// For a row that background work removes, which is not its last writer's doing.
     pub fn forget(&mut self, key: &Key) {
-        let hash = FxBuildHasher.hash_one(&key[..]);
+        let hash = Self::hash(key);
         self.young.remove(&hash);
         self.old.remove(&hash);
     }
 
     /// As much as `asker` may know of the row's last writer.
     pub fn of(&self, key: &Key, asker: &User) -> Option<Writer> {
-        let hash = FxBuildHasher.hash_one(&key[..]);
+        let hash = Self::hash(key);
         let Writer { user, task } = &**self.young.get(&hash).or_else(|| self.old.get(&hash))?;
         Some(Writer { user: user.clone(), task: task.clone().filter(|_| asker.superuser || asker.name == *user) })
     }

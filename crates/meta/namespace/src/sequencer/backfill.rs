@@ -41,7 +41,7 @@ impl Draft {
         }
         let tally = inodes.next().map_or(Tally::All, |(key, _)| Tally::Below(key.parts().take()));
         drop(inodes);
-        self.charge(charges);
+        self.charge(&charges);
         self.set_tally(tally);
         (spent, (tally != Tally::All).then_some(DeferredWork::CountUsage))
     }

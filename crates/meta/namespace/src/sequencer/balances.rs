@@ -26,8 +26,16 @@ pub(super) struct Balance {
 }
 
 /// How much more each subject owns after a change. Most changes have one user and one group.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Charges(pub(super) BTreeMap<QuotaSubject, Growth>);
+
+/// What a commit's new inodes add.
+#[derive(Default)]
+pub(crate) struct NewCharges {
+    pub limited: Charges,
+    /// Folders that only hold what is kept. They count too, but must not stop a task that removes files for a user who has too many.
+    pub keeping_folders: Vec<Inode>,
+}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Growth {

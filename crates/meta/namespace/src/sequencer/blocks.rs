@@ -4,12 +4,13 @@
 //! when no pin can see it, so a count of zero means that no file, snapshot, reader or open clone can reach the block.
 //! The batch that brings the count to zero removes the row and dooms the copies; nothing refers to the block again.
 //!
-//! Every change to a block's row goes through `Draft::replace_block`, which keeps indexes and counters in step.
+//! Every change to a block's row goes through [`Block::write_rows`] and [`Draft::count_block`], which keep indexes and counters in step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pactfs_store::Row;
+use pactfs_types::batch::RowValue;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::coding::{Coding, DATA_FRAGMENTS, FRAGMENTS, FragmentSet};
 use pactfs_types::config::{COPIES_MAX, COPIES_MIN};
@@ -181,6 +182,39 @@ impl Block {
     pub(crate) fn uncoded_key(&self, id: BlockId) -> Option<Key> {
         self.coding_due_s().map(|due_s| Key::new(Table::Uncoded).with(due_s).with(id))
     }
+
+    /// Gives `write` the changes to a block's row and to its indexes. If it was short and still is, `short_since` says since when.
+    pub(crate) fn write_rows(
+        id: BlockId,
+        old: Option<&Self>,
+        new: Option<&Self>,
+        short_since: Option<Position>,
+        mut write: impl FnMut(Key, Option<RowValue>),
+    ) {
+        let lacks = |block: Option<&Self>, &(datanode, nonce): &_| !block.is_some_and(|it| it.lists(datanode, nonce));
+        for (datanode, _) in old.into_iter().flat_map(Self::pieces).filter(|piece| lacks(new, piece)) {
+            write(held_key(datanode, id), None);
+        }
+        for (datanode, nonce) in new.into_iter().flat_map(Self::pieces).filter(|piece| lacks(old, piece)) {
+            write(held_key(datanode, id), Some(RowValue::encoding(&nonce)));
+        }
+        let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
+        if was_uneven != is_uneven {
+            was_uneven.into_iter().for_each(|key| write(key, None));
+            is_uneven.into_iter().for_each(|key| write(key, Some(RowValue::encoding(&short_since))));
+        }
+        let [was_queued, is_queued] = [old, new].map(|block| block?.uncoded_key(id));
+        if was_queued != is_queued {
+            was_queued.into_iter().for_each(|key| write(key, None));
+            is_queued.into_iter().for_each(|key| write(key, Some(RowValue::encoding(&()))));
+        }
+        if old.is_some_and(Self::is_coded) && !new.is_some_and(Self::is_coded) {
+            write(sums_key(id), None);
+        }
+        let encoded =
+            |block: &Self| format_for(block.coding != BlockCoding::default()).apply(|| RowValue::encoding(block));
+        write(Self::key(id), new.map(encoded));
+    }
 }
 
 pub(crate) fn sums_key(block: BlockId) -> Key {
@@ -318,19 +352,12 @@ impl Draft {
     /// or moved never passes through zero. Returns the files that left a block mostly waste.
     pub(crate) fn settle(&mut self, references: References) -> BTreeSet<InodeId> {
         let mut wasteful = BTreeSet::new();
-        for (id, change) in references.0 {
+        for (id, mut change) in references.0 {
             let is_new = change.new.is_some();
-            let mut block = change.new.or_else(|| self.view().block(id)).expect("a block outlives its references");
+            let mut block =
+                change.new.take().or_else(|| self.view().block(id)).expect("a block outlives its references");
             let old = (!is_new).then(|| block.clone());
-            block.live = std::array::from_fn(|setting| add(block.live[setting], change.live[setting]));
-            block.live_bytes = add(block.live_bytes, change.live_bytes);
-            block.superseded = add(block.superseded, change.superseded);
-            if let Some(setting) = block.live.iter().rposition(|&count| count > 0) {
-                block.wanted = COPIES_MIN + setting as u8;
-            }
-            change.policies.into_iter().for_each(|(policy, extents)| block.coding.count(policy, extents));
-            let now_s = u64::try_from(self.now_ns / 1_000_000_000).unwrap_or(0);
-            block.coding.reconsider(block.live_references(), block.bytes >= self.coded_bytes_min, now_s);
+            change.apply_to(&mut block, self.now_ns, self.coded_bytes_min);
             if block.live_references() + block.superseded > 0 {
                 wasteful.extend(change.file.filter(|_| block.is_sparse()));
                 self.replace_block(id, old.as_ref(), Some(&block));
@@ -358,35 +385,21 @@ impl Draft {
         if old == new {
             return;
         }
-        let lacks = |block: Option<&Block>, &(datanode, nonce): &_| !block.is_some_and(|it| it.lists(datanode, nonce));
-        for (datanode, _) in old.into_iter().flat_map(Block::pieces).filter(|piece| lacks(new, piece)) {
-            self.remove(held_key(datanode, id));
-        }
-        for (datanode, nonce) in new.into_iter().flat_map(Block::pieces).filter(|piece| lacks(old, piece)) {
-            self.set(held_key(datanode, id), &nonce);
-        }
-        let [was_uneven, is_uneven] = [old, new].map(|block| block?.uneven_key(id));
+        // A block that gains one copy of several must not pass for one that has only just fallen short.
+        let was_short = old.filter(|old| old.is_short() && new.is_some_and(Block::is_short));
+        let since = was_short.and_then(|old| self.view().row(&old.uneven_key(id)?));
+        Block::write_rows(id, old, new, since.as_ref().map(uneven_since), |key, value| self.write(key, value));
+        self.count_block(id, old, new);
+    }
+
+    /// The rest of a change to a block, whose rows have been written.
+    pub(crate) fn count_block(&mut self, id: BlockId, old: Option<&Block>, new: Option<&Block>) {
         if let Some(new) = new.filter(|new| !new.is_coded())
             && old.is_none_or(|old| old.copies != new.copies || old.is_coded())
             && !(self.is_spread)(id, &new.copies)
             && self.view().row(&Key::new(Table::AllSpread)).is_some()
         {
             self.remove(Key::new(Table::AllSpread));
-        }
-        if was_uneven != is_uneven {
-            // A block that gains one copy of several must not pass for one that has only just fallen short.
-            let stays_short = [old, new].iter().all(|block| block.is_some_and(Block::is_short));
-            let since = was_uneven.as_ref().filter(|_| stays_short).and_then(|key| self.view().row(key));
-            was_uneven.into_iter().for_each(|key| self.remove(key));
-            is_uneven.into_iter().for_each(|key| self.set(key, &since.as_ref().map(uneven_since)));
-        }
-        let [was_queued, is_queued] = [old, new].map(|block| block?.uncoded_key(id));
-        if was_queued != is_queued {
-            was_queued.into_iter().for_each(|key| self.remove(key));
-            is_queued.into_iter().for_each(|key| self.set(key, &()));
-        }
-        if old.is_some_and(Block::is_coded) && !new.is_some_and(Block::is_coded) {
-            self.remove(sums_key(id));
         }
         for (block, sign) in [(old, -1), (new, 1)] {
             let Some(block) = block else { continue };
@@ -401,18 +414,14 @@ impl Draft {
                 block.bytes.into(),
             );
         }
-        match new {
-            Some(block) => format_for(block.coding != BlockCoding::default()).apply(|| self.set(Block::key(id), block)),
-            None => self.remove(Block::key(id)),
-        }
     }
 }
 
 /// The changes that one operation makes to blocks' counts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct References(BTreeMap<BlockId, ReferenceChange>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct ReferenceChange {
     /// The row to start from, for a block that has none yet.
     new: Option<Block>,
@@ -424,7 +433,45 @@ struct ReferenceChange {
     policies: BTreeMap<Coding, i64>,
 }
 
+impl ReferenceChange {
+    fn apply_to(&self, block: &mut Block, now_ns: i64, coded_bytes_min: u32) {
+        block.live = std::array::from_fn(|setting| add(block.live[setting], self.live[setting]));
+        block.live_bytes = add(block.live_bytes, self.live_bytes);
+        block.superseded = add(block.superseded, self.superseded);
+        if let Some(setting) = block.live.iter().rposition(|&count| count > 0) {
+            block.wanted = COPIES_MIN + setting as u8;
+        }
+        self.policies.iter().for_each(|(&policy, &extents)| block.coding.count(policy, extents));
+        let now_s = u64::try_from(now_ns / 1_000_000_000).unwrap_or(0);
+        block.coding.reconsider(block.live_references(), block.bytes >= coded_bytes_min, now_s);
+    }
+}
+
 impl References {
+    /// The blocks that have not been admitted, and so must have rows already.
+    pub fn older_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.0.iter().filter(|(_, change)| change.new.is_none()).map(|(&id, _)| id)
+    }
+
+    /// Takes out the new blocks whose counts are `complete`, as their rows will be. One that is unused or mostly waste stays,
+    /// since [`Draft::settle`] has more to do for it.
+    pub fn finish_new(
+        &mut self,
+        complete: impl Fn(BlockId) -> bool,
+        now_ns: i64,
+        coded_bytes_min: u32,
+    ) -> Vec<(BlockId, Block)> {
+        let mut finished = Vec::new();
+        self.0.retain(|&id, change| {
+            let Some(mut block) = change.new.clone().filter(|_| complete(id)) else { return true };
+            change.apply_to(&mut block, now_ns, coded_bytes_min);
+            let stays = block.live_references() == 0 || block.is_sparse();
+            finished.extend((!stays).then_some((id, block)));
+            stays
+        });
+        finished
+    }
+
     /// Brings in a block. If nothing turns out to refer to it, its copies are doomed at once.
     pub fn admit(&mut self, id: BlockId, new: &NewBlock) {
         let (bytes, checksum, copies) = (new.bytes, new.checksum, new.copies.clone());

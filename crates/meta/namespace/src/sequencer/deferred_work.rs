@@ -219,7 +219,7 @@ impl Draft {
                 linked => self.set_activity(entry.inode, &InodeActivity { links: linked.links - 1, ..linked }),
             }
         }
-        self.charge(refunds);
+        self.charge(&refunds);
         let mut spent = entries.len() * cost + self.finish_deferred_totalling(totals);
         let after = entries.get(limit - 1).map(|(last, _)| DirEntry::name(last).to_owned());
         if after.is_none() {

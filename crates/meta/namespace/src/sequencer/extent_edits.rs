@@ -4,20 +4,18 @@
 
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::References;
-use pactfs_types::coding::Coding;
 use pactfs_types::{InodeId, Position};
 use std::iter;
 use std::ops::Range;
 
 use crate::rows::eras::Shape;
 use crate::rows::extents::{BlockUse, ExtentRow, StoredExtent};
-use crate::rows::format_for;
 
 impl Draft {
     /// Adds an extent where the file has none.
     pub(crate) fn add_extent(&mut self, file: InodeId, shape: &Shape, row: ExtentRow, references: &mut References) {
         references.count_live(file, row.block_use(), 1);
-        format_for(row.coding != Coding::None).apply(|| self.set(ExtentRow::key(file, shape, row.extent.end()), &row));
+        self.write(ExtentRow::key(file, shape, row.extent.end()), Some(row.encoded()));
     }
 
     pub(crate) fn remove_extent(

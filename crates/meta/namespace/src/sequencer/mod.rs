@@ -18,6 +18,7 @@ pub(crate) mod garbage;
 mod homes;
 mod long_cuts;
 pub(crate) mod patching;
+pub(crate) mod prepared;
 pub(crate) mod removers;
 mod tombstone_gc;
 pub(crate) mod totals;
@@ -26,7 +27,7 @@ mod usage;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use pactfs_store::Store;
+use pactfs_store::{Row, Store};
 use pactfs_types::batch::RowValue;
 use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::coding::Coding;
@@ -41,8 +42,9 @@ use crate::rows::latest::{DecidedRows, Latest};
 use crate::rows::patch_index::PatchIndex;
 use crate::rows::quotas::Tally;
 use crate::rows::recent_writes::RecentWrites;
+use crate::rows::row_cache::RowCache;
 use crate::rows::tombstones::NamedSnapshots;
-use crate::rows::view::{Overlay, ReadView, Undo};
+use crate::rows::view::{Overlay, ReadView, Shortcuts, Undo};
 use crate::rows::{ChangeTime, Counters, Inode, InodeActivity, format_for};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::balances::{Balances, Charges};
@@ -116,9 +118,12 @@ impl Sequencer {
             bytes: 0,
             undo: None,
             spare_undo: Undo::new(),
-            recent: RecentWrites::new(applied),
+            shortcuts: Shortcuts {
+                recent: RecentWrites::new(applied),
+                rows: RowCache::default(),
+                patches: PatchIndex::within(OWN_INDEX_BYTES_MAX),
+            },
             authors: Authors::default(),
-            patch_index: PatchIndex::within(OWN_INDEX_BYTES_MAX),
             named_snapshots,
             counters,
             balances: Balances::default(),
@@ -138,7 +143,8 @@ impl Sequencer {
     }
 
     pub fn decided_rows(&self) -> DecidedRows {
-        DecidedRows { store: self.draft.store.clone(), recent: self.draft.recent.clone() }
+        let Draft { store, shortcuts, coded_bytes_min, .. } = &self.draft;
+        DecidedRows { store: store.clone(), recent: shortcuts.recent.clone(), coded_bytes_min: *coded_bytes_min }
     }
 
     /// See [`Draft::bytes`].
@@ -201,9 +207,8 @@ pub struct Draft {
     undo: Option<Undo>,
     /// Empty, and kept for its room.
     spare_undo: Undo,
-    pub(crate) recent: RecentWrites,
+    pub(crate) shortcuts: Shortcuts,
     pub(crate) authors: Authors,
-    patch_index: PatchIndex,
     pub(crate) named_snapshots: NamedSnapshots,
     pub(crate) counters: Counters,
     /// The one in force.
@@ -226,7 +231,7 @@ pub struct Draft {
 impl Draft {
     /// The newest rows, batches in flight and this one included.
     pub fn view(&self) -> ReadView<'_> {
-        ReadView::newest(&self.store).under(&self.layers).guided_by(&self.recent, &self.patch_index)
+        ReadView::newest(&self.store).under(&self.layers).guided_by(&self.shortcuts)
     }
 
     /// The position that this batch will have.
@@ -335,7 +340,7 @@ impl Draft {
         if self.tally.counts(InodeId::ROOT) {
             let mut charges = Charges::default();
             charges.add(root, 1, 0);
-            self.charge(charges);
+            self.charge(&charges);
         }
         self.set(Key::new(Table::Filesystem), &id);
         id
@@ -350,7 +355,8 @@ impl Draft {
 
     pub(crate) fn write(&mut self, key: Key, value: Option<RowValue>) {
         let position = self.position();
-        self.recent.note(&key, position);
+        self.shortcuts.recent.note(&key, position);
+        self.shortcuts.rows.note_write(&key, || value.clone().map(|value| Row { written: position, value }));
         let size = |value: &Option<RowValue>| value.as_ref().map_or(0, |value| value.len());
         let key_bytes = key.len() + MUTATION_OVERHEAD_BYTES;
         self.bytes += key_bytes + size(&value);
@@ -369,6 +375,7 @@ impl Draft {
         let outcome = change(self);
         let mut undo = self.undo.take().expect("such changes do not nest");
         if outcome.is_err() {
+            undo.iter().for_each(|(key, _)| self.shortcuts.rows.forget(key));
             self.layers.last_mut().expect("a batch is always open").restore(undo);
             (self.bytes, self.counters) = (bytes, counters);
         } else {
@@ -396,6 +403,6 @@ impl Latest for Draft {
     }
 
     fn may_have_changed(&self, key: &Key, since: Position) -> bool {
-        self.recent.latest_possible(key) > since
+        self.shortcuts.recent.latest_possible(key) > since
     }
 }

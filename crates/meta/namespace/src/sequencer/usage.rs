@@ -46,16 +46,20 @@ impl Draft {
     }
 
     /// This cannot be taken back.
-    pub(crate) fn charge(&mut self, charges: Charges) {
-        for (subject, growth) in charges.0.into_iter().filter(|(_, growth)| *growth != Growth::default()) {
-            let before = self.balance(&subject);
-            if !before.is_unwritten {
+    pub(crate) fn charge(&mut self, charges: &Charges) {
+        for (subject, growth) in charges.0.iter().filter(|(_, growth)| **growth != Growth::default()) {
+            let balance = match self.balances.cached.get_mut(subject) {
+                Some(cached) => cached,
+                None => {
+                    let loaded = self.balance(subject);
+                    self.balances.cached.entry(subject.clone()).or_insert(loaded)
+                }
+            };
+            balance.usage = growth.onto(balance.usage);
+            if !std::mem::replace(&mut balance.is_unwritten, true) {
                 self.bytes += subject.name().len() + USAGE_ROW_BYTES;
                 self.balances.unwritten.push(subject.clone());
             }
-            self.balances
-                .cached
-                .insert(subject, Balance { usage: growth.onto(before.usage), is_unwritten: true, ..before });
         }
     }
 

@@ -6,7 +6,6 @@ use super::resolve::{SEARCH, WRITE};
 use super::{Touch, Transaction};
 use crate::rows::key::{Key, Table};
 use crate::rows::latest::Latest;
-use crate::rows::view::decode;
 use crate::rows::{DirEntry, Inode, NAMED_PINS};
 use crate::sequencer::Draft;
 use crate::sequencer::removers::Removers;
@@ -79,10 +78,10 @@ impl Transaction {
         )
     }
 
-    /// The inodes that the commit makes or changes, as it leaves them but for their parents.
-    pub(crate) fn inodes_written(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, Inode)> {
+    /// The rows of the inodes that the commit makes or changes, as it leaves them but for their parents.
+    pub(crate) fn inodes_written(&self, merge: &Merge) -> impl Iterator<Item = (InodeId, &RowValue)> {
         let rows = self.writes.rows.rows.range(Key::new(Table::Inode).all()).filter(|(key, _)| !merge.drops(key));
-        rows.filter_map(|(key, value)| Some((key.parts().take(), decode(value.as_ref()?))))
+        rows.filter_map(|(key, value)| Some((key.parts().take(), value.as_ref()?)))
     }
 
     /// The folders whose summaries may have to narrow. Those that end up in a rival's folder may be unlike it.

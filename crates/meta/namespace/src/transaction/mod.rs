@@ -75,6 +75,7 @@ use crate::rows::staged::Staging;
 use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, Inode};
 use crate::sequencer::Thresholds;
+use crate::sequencer::prepared::Prepared;
 
 /// Lower indexes are the root's and the list of named pins', which even a transaction with the id 0-0 did not make.
 const FIRST_INODE_INDEX: u32 = 2;
@@ -112,10 +113,11 @@ pub struct Transaction {
     /// While somebody asks: the path that the walk is looking for, without the links that it has passed.
     sought: Option<String>,
     reads: ReadSet,
-    /// Only early checks rely on this. A commit validates everything.
     checked: CheckedPrefix,
     pub(crate) writes: WriteSet,
     pub(crate) staging: Staging,
+    /// Its next step drops this.
+    pub(crate) prepared: Option<Box<Prepared>>,
     pub trace: Trace,
 }
 
@@ -158,6 +160,7 @@ impl Transaction {
             checked: CheckedPrefix::default(),
             writes: WriteSet::new(),
             staging: Staging::new(),
+            prepared: None,
             trace: Trace::default(),
         }
     }

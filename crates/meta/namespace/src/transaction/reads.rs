@@ -17,9 +17,11 @@ use super::merge::Merge;
 use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
 use crate::rows::key::{Key, Table};
-use crate::rows::latest::Latest;
+use crate::rows::latest::{DecidedRows, Latest};
+use crate::rows::patch_index::RunStack;
 use crate::rows::patches::ShownExtent;
 use crate::rows::snapshot::Snapshot;
+use crate::rows::view::ReadView;
 use crate::rows::{Inode, InodeActivity, is_size_key};
 
 /// A transaction that has read more rows, listings and ranges than this can go on reading, but cannot write.
@@ -127,6 +129,8 @@ struct FileReads {
     /// By its end: each one's start, and how many of its bytes were not holes. No two touch, so that validation scans
     /// what was read only once, however often it was read.
     ranges: BTreeMap<u64, (u64, u64)>,
+    /// Of the patches after the snapshot, none with a lower number meets a range.
+    clear_below: u64,
 }
 
 fn has_changed(inode: InodeId, latest: &impl Latest, since: Position) -> bool {
@@ -286,7 +290,8 @@ impl ReadSet {
         if range.is_empty() || self.overflowed() {
             return;
         }
-        let ranges = &mut self.file(file).ranges;
+        let FileReads { ranges, clear_below, .. } = self.file(file);
+        *clear_below = 0;
         let (mut joined, mut stored, mut known_to, mut is_apart) = (range.clone(), 0, range.start, true);
         while let Some((&end, &(start, bytes))) = ranges.range(range.start..).next().filter(|(_, it)| it.0 <= range.end)
         {
@@ -302,8 +307,13 @@ impl ReadSet {
     }
 
     fn file(&mut self, file: InodeId) -> &mut FileReads {
-        let fresh =
-            || FileReads { subject: self.subject.clone(), size_at_least: 0, is_whole: false, ranges: BTreeMap::new() };
+        let fresh = || FileReads {
+            subject: self.subject.clone(),
+            size_at_least: 0,
+            is_whole: false,
+            ranges: BTreeMap::new(),
+            clear_below: 0,
+        };
         self.files.entry(file).or_insert_with(fresh)
     }
 
@@ -313,6 +323,19 @@ impl ReadSet {
         self.subject_bytes += if Arc::strong_count(&self.subject) == 2 { self.subject.len() } else { 0 };
         if self.overflowed() {
             *self = Self { count: self.count, ..Self::default() };
+        }
+    }
+
+    /// Notes how far the patches that are decided up to `at` leave each file's ranges alone.
+    pub fn pass_patches(&mut self, decided: &DecidedRows, at: Position, snapshot: &Snapshot) {
+        for (&file, reads) in
+            self.files.iter_mut().filter(|(file, _)| has_changed(**file, decided, snapshot.position()))
+        {
+            if let Some((mut patches, next)) = reads.later_patches(file, ReadView::at(&decided.store, at), snapshot)
+                && reads.ranges.iter().all(|(&end, &(start, _))| patches.first_in(start..end).is_none())
+            {
+                reads.clear_below = next;
+            }
         }
     }
 
@@ -336,8 +359,17 @@ impl ReadSet {
         merge: &Merge,
         checked: CheckedPrefix,
     ) -> impl Iterator<Item = Stale<'a>> {
-        let snapshot = pinned.position();
-        let rows = self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
+        self.stale_rows(latest, pinned.position(), merge, checked).chain(self.stale_contents(latest, pinned))
+    }
+
+    pub fn stale_rows<'a>(
+        &'a self,
+        latest: &impl Latest,
+        snapshot: Position,
+        merge: &Merge,
+        checked: CheckedPrefix,
+    ) -> impl Iterator<Item = Stale<'a>> {
+        self.rows.iter().filter(|(key, _)| !merge.drops(key)).filter_map(move |(key, read)| {
             let (key, how) = match merge.moved(key) {
                 Some(moved) if latest.view().row(&moved).is_some() => (moved, Read::Absence),
                 Some(moved) => merge.forbids(key).then(|| (Inode::key(moved.parts().take()), Read::Permissions))?,
@@ -350,7 +382,12 @@ impl ReadSet {
                 }
             };
             Some(Stale { what: Contested::Row(key), how, subject: &read.subject })
-        });
+        })
+    }
+
+    /// The listings, bytes and facts that would come out differently.
+    pub fn stale_contents<'a>(&'a self, latest: &impl Latest, pinned: &Snapshot) -> impl Iterator<Item = Stale<'a>> {
+        let snapshot = pinned.position();
         let facts = self.facts.iter().filter_map(move |(fact, subject)| {
             Some(Stale { what: Contested::Inode(fact.inode()), how: fact.changed(latest, pinned)?, subject })
         });
@@ -359,7 +396,8 @@ impl ReadSet {
         let listings = self.listings.iter().filter(move |(folder, _)| inode_changed(**folder));
         let files = self.files.iter().filter(move |(file, _)| inode_changed(**file));
         let files = files.filter(move |(file, reads)| !reads.hold(**file, latest, pinned));
-        rows.chain(listings.map(move |(folder, subject)| stale(folder, Read::Listing, subject)))
+        listings
+            .map(move |(folder, subject)| stale(folder, Read::Listing, subject))
             .chain(files.map(move |(file, reads)| stale(file, Read::Bytes, &reads.subject)))
             .chain(facts)
     }
@@ -395,13 +433,20 @@ impl FileReads {
         latest: &impl Latest,
         snapshot: &Snapshot,
     ) -> impl Iterator<Item = (Range<u64>, u64)> {
-        let log = (!self.ranges.is_empty()).then(|| latest.view().shape(file)?.log).flatten();
-        let mut later_patches = log.filter(|log| log.base <= snapshot.position()).and_then(|log| {
-            let seen = snapshot.view().shape(file).unwrap_or_default().patches().end;
-            latest.view().patches(file, seen..log.next)
-        });
-        let ranges = self.ranges.iter().map(|(&end, &(start, stored_bytes))| (start..end, stored_bytes));
-        ranges.filter(move |(range, _)| later_patches.as_mut().is_none_or(|it| it.first_in(range.clone()).is_some()))
+        let mut later = self.later_patches(file, latest.view(), snapshot).map(|(patches, _)| patches);
+        let count = if later.as_ref().is_some_and(RunStack::is_empty) { 0 } else { self.ranges.len() };
+        let ranges = self.ranges.iter().take(count).map(|(&end, &(start, stored_bytes))| (start..end, stored_bytes));
+        ranges.filter(move |(range, _)| later.as_mut().is_none_or(|it| it.first_in(range.clone()).is_some()))
+    }
+
+    /// If only patches have changed the file since the snapshot: those that are not known to be clear of the ranges, and the
+    /// number that the next will have.
+    fn later_patches(&self, file: InodeId, view: ReadView<'_>, snapshot: &Snapshot) -> Option<(RunStack, u64)> {
+        let log = (!self.ranges.is_empty()).then(|| view.shape(file)?.log)??;
+        let seen = || snapshot.view().shape(file).unwrap_or_default().patches().end;
+        let first =
+            (log.base <= snapshot.position()).then(|| if self.clear_below > 0 { self.clear_below } else { seen() })?;
+        Some((view.patches(file, first..log.next)?, log.next))
     }
 
     /// Bytes whose version is no later than the snapshot read as they did then. So a range is unchanged if it has no later

@@ -29,6 +29,7 @@ impl Transaction {
     /// gives up, and the same step must be run next. Running it then has the same effect as if this had not been tried.
     pub fn run_within(&mut self, step: &[Op], budget: &mut usize) -> Option<StepResult> {
         let inodes_made = self.inodes_made;
+        self.prepared = None;
         (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
         self.confined_depth = 0;
         self.trace.begin_step();

@@ -26,9 +26,10 @@ use super::reads::CheckedPrefix;
 use super::resolve::{STICKY, WRITE};
 use crate::rows::key::Table;
 use crate::rows::latest::DecidedRows;
+use crate::rows::recent_writes::RecentWrites;
 use crate::rows::{Inode, is_size_key};
 use crate::sequencer::{Draft, Thresholds};
-use pactfs_types::{Conflict, Error, InodeId, Read, Result};
+use pactfs_types::{Conflict, Error, InodeId, Position, Read, Result};
 
 use super::Transaction;
 
@@ -56,7 +57,13 @@ impl Transaction {
     }
 
     fn first_conflict(&self, draft: &Draft, merge: &Merge) -> Option<Error> {
-        let stale = self.reads.stale(draft, &self.snapshot, merge, CheckedPrefix::default()).take(STALE_COMPARED_MAX);
+        let rows_hold = self.prepared.as_ref().filter(|_| merge.is_empty()).is_some_and(|prepared| {
+            let slots = prepared.read_slots.as_ref();
+            slots.is_some_and(|slots| draft.shortcuts.recent.are_unwritten_since(slots, prepared.at))
+        });
+        let rows = (!rows_hold).then(|| self.reads.stale_rows(draft, self.snapshot(), merge, self.checked));
+        let stale = rows.into_iter().flatten().chain(self.reads.stale_contents(draft, &self.snapshot));
+        let stale = stale.take(STALE_COMPARED_MAX);
         let blamed = stale.map(|stale| (draft.authors.of(&stale.what.authored_row(), &self.user), stale));
         // Taking a removed tree apart changes all its rows. The name that somebody removed tells what happened.
         let (by, stale) = blamed.min_by_key(|(by, stale)| (by.is_none(), stale.how != Read::Name))?;
@@ -77,6 +84,17 @@ impl Transaction {
             self.checked = self.reads.checked_at(decided);
         }
         is_stale
+    }
+
+    /// Validates what is cheap to validate against the rows that are decided up to `at`, so that the commit need only look at
+    /// later writes. If all the rows that it has read hold, returns their places in the table of recent writes.
+    pub(crate) fn validate_ahead(&mut self, decided: &DecidedRows, at: Position) -> Option<Vec<u32>> {
+        self.reads.pass_patches(decided, at, &self.snapshot);
+        if self.reads.stale_rows(decided, self.snapshot(), &Merge::default(), self.checked).next().is_some() {
+            return None;
+        }
+        self.checked = self.reads.checked_at(at);
+        self.reads.keys().map(RecentWrites::slot_of).collect()
     }
 
     /// Up to `limit` things that this has read, and others have changed since.

@@ -191,7 +191,19 @@ impl Filesystem {
 
     /// Commits into the open batch. Each block is declared `padding` bytes longer than what was written to it.
     pub fn commit_padded(&mut self, txn: &Transaction, padding: u32) -> Result<()> {
-        let blocks: Vec<NewBlock> = (txn.blocks_named().into_iter())
+        let (blocks, before) = (self.blocks_of(txn, padding), self.draft().bytes());
+        let result = self.draft().commit(txn, &blocks);
+        assert!(result.is_ok() || self.draft().bytes() == before, "a commit that failed left writes");
+        self.draft().count_awaited_trees();
+        result
+    }
+
+    pub fn prepare(&mut self, txn: &mut Transaction, padding: u32) {
+        txn.prepare(&self.decided_rows(), &self.blocks_of(txn, padding), self.now_ns);
+    }
+
+    fn blocks_of(&self, txn: &Transaction, padding: u32) -> Vec<NewBlock> {
+        (txn.blocks_named().into_iter())
             .map(|named| {
                 let bytes = self.stored[&BlockId { txn: txn.id(), index: named.index }].len() as u32;
                 assert!(named.bytes_used <= bytes);
@@ -202,12 +214,7 @@ impl Filesystem {
                     copies: copies(named.copies.into()),
                 }
             })
-            .collect();
-        let before = self.draft().bytes();
-        let result = self.draft().commit(txn, &blocks);
-        assert!(result.is_ok() || self.draft().bytes() == before, "a commit that failed left writes");
-        self.draft().count_awaited_trees();
-        result
+            .collect()
     }
 
     pub fn commit(&mut self, txn: &Transaction) -> Result<()> {

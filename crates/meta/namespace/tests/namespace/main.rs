@@ -22,6 +22,7 @@ mod model;
 mod operations;
 mod patches;
 mod permissions;
+mod preparing;
 mod quotas;
 mod racing_links;
 mod random;

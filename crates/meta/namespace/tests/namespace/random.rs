@@ -53,6 +53,8 @@ struct Open {
 struct World {
     workload: Workload,
     rng: StdRng,
+    /// Preparing must change nothing, so it draws from its own.
+    preparations: StdRng,
     fs: Filesystem,
     /// Holds every commit so far, decided or not.
     model: Model,
@@ -99,6 +101,7 @@ impl World {
         Self {
             workload,
             rng,
+            preparations: StdRng::seed_from_u64(!seed),
             fs,
             model,
             models,
@@ -364,7 +367,15 @@ impl World {
         }
     }
 
+    /// A transaction may be prepared long before its commit, with other blocks, and run more steps afterwards.
+    fn prepare_some(&mut self) {
+        for open in self.open.iter_mut().filter(|_| self.preparations.random_ratio(1, 8)) {
+            self.fs.prepare(&mut open.txn, 0);
+        }
+    }
+
     fn act(&mut self) {
+        self.prepare_some();
         if self.fs.thresholds.patched_ranges_min < Thresholds::USUAL.patched_ranges_min {
             self.check_base();
         }

@@ -81,6 +81,7 @@ impl Script {
             self.open.insert(label.to_owned(), txn);
             return show(result);
         }
+        self.fs.prepare(&mut txn, 0);
         let committed = self.fs.commit(&txn).map_err(|error| error.kind);
         if self.decides || label == "now" {
             self.fs.decide_all();
