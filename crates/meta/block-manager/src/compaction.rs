@@ -11,6 +11,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use pactfs_namespace::{Draft, ExtentRun, Fragmented, Holes, NewBlock, ReadView};
 use pactfs_types::block_manager::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position, TxnId};
+use tokio::sync::Semaphore;
 
 use crate::bad_copies::BadCopies;
 use crate::coding::planner::CodingPlanner;
@@ -23,8 +24,10 @@ use crate::transactions::Transactions;
 use crate::watches::Watches;
 use crate::{placement, receipts};
 
-const FILES_AT_ONCE: usize = 4;
-const RUNS_AT_ONCE: usize = 16;
+/// A short log has one run, which spends most of its time waiting for datanodes. So many files share the runs that are under way.
+const FILES_AT_ONCE: usize = 32;
+const RUNS_AT_ONCE: usize = 64;
+const RUNS_OF_FILE_AT_ONCE: usize = 16;
 /// Compaction yields to commits if they keep the sequencer at work for this share of the time.
 pub const BUSY_SHARE: f64 = 0.1;
 /// In one of this many rounds it yields to nobody, and compacts even a file that is never left alone.
@@ -65,7 +68,7 @@ impl Compactor {
     }
 
     async fn compact_queued(self: &Arc<Self>, quiet_since: Position, is_impatient: bool) {
-        let mut after = None;
+        let (mut after, runs) = (None, Semaphore::new(RUNS_AT_ONCE));
         loop {
             let mut files: Vec<_> =
                 self.context.view().fragmented_files(after).take(self.context.config.page).collect();
@@ -73,7 +76,7 @@ impl Compactor {
             // The end of a fold queues its file again.
             let can_go = |file| self.context.view().base(file).is_none_or(|base| is_impatient || !base.has_patches);
             files.retain(|file| file.queued <= quiet_since && can_go(file.file));
-            let compact = |file| self.compact_file(file, is_impatient);
+            let compact = |file| self.compact_file(file, is_impatient, &runs);
             stream::iter(files).for_each_concurrent(FILES_AT_ONCE, compact).await;
             if after.is_none() {
                 break;
@@ -83,7 +86,7 @@ impl Compactor {
     }
 
     /// A file with a run that could not be rewritten, or a hole that could not be filled yet, stays in the queue.
-    async fn compact_file(self: &Arc<Self>, fragmented: Fragmented, is_impatient: bool) {
+    async fn compact_file(self: &Arc<Self>, fragmented: Fragmented, is_impatient: bool, runs: &Semaphore) {
         let this = self.clone();
         let policy =
             move || this.context.view().holes_policy(fragmented.file, || this.context.coordinator.oldest_snapshot());
@@ -94,7 +97,7 @@ impl Compactor {
         }
         let (mut next, mut rewrites, mut all_rewritten) = (Some(0), FuturesUnordered::new(), true);
         while next.is_some() || !rewrites.is_empty() {
-            if let Some(from) = next.filter(|_| rewrites.len() < RUNS_AT_ONCE) {
+            if let Some(from) = next.filter(|_| rewrites.len() < RUNS_OF_FILE_AT_ONCE) {
                 let this = self.clone();
                 let plan = move || {
                     this.context.view().plan_compaction(fragmented.file, from, this.context.layout.block_bytes, holes)
@@ -102,7 +105,7 @@ impl Compactor {
                 let plan = self.context.host.blocking(plan).await;
                 next = plan.next;
                 all_rewritten &= !plan.has_young_holes;
-                rewrites.extend(plan.run.map(|run| self.compact_run(run)));
+                rewrites.extend(plan.run.map(|run| self.compact_run(run, runs)));
             } else {
                 all_rewritten &= rewrites.next().await == Some(true);
             }
@@ -112,7 +115,8 @@ impl Compactor {
         }
     }
 
-    async fn compact_run(self: &Arc<Self>, run: ExtentRun) -> bool {
+    async fn compact_run(self: &Arc<Self>, run: ExtentRun, runs: &Semaphore) -> bool {
+        let _under_way = runs.acquire().await;
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
         let oldest_snapshot = self.context.coordinator.oldest_snapshot();
         self.rewrite(run, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
