@@ -1,7 +1,7 @@
 //! Deciding when each file's patches are folded into its extents, and taking its fold through its steps.
 //!
 //! Folding changes a file's base, so readers must then fetch its map again. A file is therefore folded only once it has been left
-//! alone and the sequencer has time, or once its patches are old, or when it has so many that its commits would soon have to wait.
+//! alone and the sequencer has time, or once its patches are old, or when they are so many or so large that it is urgent.
 //! This pass is apart from compaction, which may take hours, and it needs no datanode: a gathering that fails is done without.
 
 use std::collections::VecDeque;

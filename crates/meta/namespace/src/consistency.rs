@@ -221,8 +221,11 @@ fn recount_patches(view: ReadView<'_>) -> Result<(), String> {
     for (key, row) in view.rows(Key::new(Table::Inode).all()).filter(|(key, _)| is_size_key(key)) {
         let (file, shape): (InodeId, Shape) = (key.parts().take(), decode(&row.value));
         let patches = shape.patches().filter_map(|number| view.get::<PatchRow>(&PatchRow::key(file, number)));
-        let writes = patches.map(|patch| patch.writes().len() as u64).sum();
-        agree(&format!("writes in the patches of {file}"), writes, shape.log.map_or(0, |log| log.writes))?;
+        let add = |(writes, bytes), patch: PatchRow| {
+            (writes + patch.writes().len() as u64, bytes + patch.block_use().map_or(0, |used| used.bytes))
+        };
+        let logged = shape.log.map_or((0, 0), |log| (log.writes, log.bytes));
+        agree(&format!("writes and bytes in the patches of {file}"), patches.fold((0, 0), add), logged)?;
         if shape.has_patches() {
             agree(
                 &format!("what shows past the end of {file}"),

@@ -20,8 +20,9 @@ pub(crate) struct PatchLog {
     /// The patches that count have the numbers from `first` up to `next`. No number is used twice for one file.
     pub first: u64,
     pub next: u64,
-    /// How many writes those patches have in all.
+    /// How many writes those patches have in all, and how many bytes of blocks they use.
     pub writes: u64,
+    pub bytes: u64,
     /// None of them was committed before `oldest`, or after `newest`.
     pub oldest: Position,
     pub newest: Position,
@@ -33,8 +34,9 @@ pub(crate) struct PatchLog {
 pub struct Fold {
     /// It takes the patches with lower numbers than this.
     pub(crate) until: u64,
-    /// How many writes they have.
+    /// How many writes they have, and how many bytes of blocks they use.
     pub writes: u64,
+    pub(crate) bytes: u64,
     /// The batch that committed the last of them.
     pub newest: Position,
     /// The extents have all that those patches do below this offset.
@@ -44,6 +46,11 @@ pub struct Fold {
 impl PatchLog {
     pub fn numbers(&self) -> Range<u64> {
         self.first..self.next
+    }
+
+    /// A fold of all its patches, at its start.
+    pub fn whole_fold(&self) -> Fold {
+        Fold { until: self.next, writes: self.writes, bytes: self.bytes, newest: self.newest, swept_to: 0 }
     }
 
     /// How much there is to fold, in writes.

@@ -46,7 +46,7 @@ pub struct PatchedFile {
     /// No patch is older than `oldest`, or newer than `newest`.
     pub oldest: Position,
     pub newest: Position,
-    /// Whether it has so many that its commits may soon have to wait.
+    /// Whether it has so many that its commits may soon have to wait, or they keep much overwritten data.
     pub is_urgent: bool,
     /// Whether a fold has begun and not ended.
     pub is_folding: bool,
@@ -231,7 +231,7 @@ impl Draft {
         let mut shape = self.view().shape(file).filter(Shape::has_patches)?;
         let log = shape.log.as_mut()?;
         if log.fold.is_none() {
-            log.fold = Some(Fold { until: log.next, writes: log.writes, newest: log.newest, swept_to: 0 });
+            log.fold = Some(log.whole_fold());
             self.set_in_force(size_key(file), &shape);
         }
         shape.log?.fold
@@ -265,7 +265,7 @@ impl Draft {
         }
         self.settle(references);
         if step.is_last() {
-            self.retire_patches(file, &mut log, fold.until, fold.writes);
+            self.retire_patches(file, &mut log, old.size, fold);
             log.oldest = fold.newest;
         } else {
             log.fold = Some(Fold { swept_to: step.swept_to, ..fold });

@@ -9,7 +9,7 @@ use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
 use crate::rows::key::{Key, Table};
 use crate::rows::patch_index::PatchSource;
-use crate::rows::patch_log::PatchLog;
+use crate::rows::patch_log::{Fold, PatchLog};
 use crate::rows::patches::{PATCH_WRITES_MAX, PatchRow};
 use crate::rows::view::decode;
 use crate::rows::{Inode, size_key};
@@ -19,6 +19,9 @@ use crate::sequencer::deferred_work::DeferredWork;
 
 /// In a budget of deferred work, going through this many writes of a patch counts as one row.
 const WRITES_PER_ROW: usize = 128;
+
+/// Folding is urgent once a file's patches have this many more bytes than the file. Until then nothing that they hide is freed.
+const EXCESS_BYTES_MAX: u64 = 16 << 20;
 
 /// The file's row in the queue for folding.
 pub(crate) fn patched_key(file: InodeId) -> Key {
@@ -47,7 +50,8 @@ impl Draft {
         });
         let punched =
             holes.chunks(PATCH_WRITES_MAX).map(|some| row(None, &mut some.iter().map(|hole| (hole.clone(), 0))));
-        let mut log = before;
+        let bytes = before.bytes + extents.iter().map(|extent| u64::from(extent.bytes)).sum::<u64>();
+        let mut log = PatchLog { bytes, ..before };
         for row in written.chain(punched) {
             self.put_patch(file, log.next, &row, references);
             (log.next, log.writes, log.newest) = (log.next + 1, log.writes + row.writes().len() as u64, version);
@@ -58,8 +62,8 @@ impl Draft {
         if size != shape.size {
             log.resized = version;
         }
-        if self.folding_need(&log) != self.folding_need(&before) {
-            self.queue_for_folding(file, &log);
+        if self.folding_need(&log, size) != self.folding_need(&before, shape.size) {
+            self.queue_for_folding(file, &log, size);
         }
         (shape.size, shape.log) = (size, Some(log));
         self.set_in_force(size_key(file), &shape);
@@ -89,30 +93,32 @@ impl Draft {
         })
     }
 
-    /// Whether folding is urgent, if there is anything to fold. That begins halfway to where commits would have to wait.
-    fn folding_need(&self, log: &PatchLog) -> Option<bool> {
-        (!log.numbers().is_empty()).then(|| log.backlog() > self.thresholds.unfolded_writes_max / 2)
+    /// Whether folding is urgent for a file of `size`, if there is anything to fold.
+    fn folding_need(&self, log: &PatchLog, size: u64) -> Option<bool> {
+        let is_half_full = log.backlog() > self.thresholds.unfolded_writes_max / 2;
+        (!log.numbers().is_empty()).then_some(is_half_full || log.bytes.saturating_sub(size) > EXCESS_BYTES_MAX)
     }
 
-    fn queue_for_folding(&mut self, file: InodeId, log: &PatchLog) {
-        match self.folding_need(log) {
+    fn queue_for_folding(&mut self, file: InodeId, log: &PatchLog, size: u64) {
+        match self.folding_need(log, size) {
             Some(is_urgent) => self.set(patched_key(file), &is_urgent),
             None => self.remove(patched_key(file)),
         }
     }
 
-    /// Makes the patches below `until`, which have so many `writes`, cease to count once the caller has written `log`.
-    pub(crate) fn retire_patches(&mut self, file: InodeId, log: &mut PatchLog, until: u64, writes: u64) {
-        self.defer(&DeferredWork::DropPatches { file, first: log.first, until });
-        *log = PatchLog { first: until, writes: log.writes - writes, fold: None, ..*log };
-        self.queue_for_folding(file, log);
+    /// Makes the patches of a `fold` cease to count, once the caller has written `log`. The file has `size`.
+    pub(crate) fn retire_patches(&mut self, file: InodeId, log: &mut PatchLog, size: u64, fold: Fold) {
+        self.defer(&DeferredWork::DropPatches { file, first: log.first, until: fold.until });
+        let (writes, bytes) = (log.writes - fold.writes, log.bytes - fold.bytes);
+        *log = PatchLog { first: fold.until, writes, bytes, fold: None, ..*log };
+        self.queue_for_folding(file, log, size);
     }
 
     /// The same for all that a file has, if it has any.
     pub(crate) fn discard_patches(&mut self, file: InodeId, shape: &mut Shape) {
         if let Some(log) = shape.log.as_mut().filter(|log| !log.numbers().is_empty()) {
-            let PatchLog { next, writes, .. } = *log;
-            self.retire_patches(file, log, next, writes);
+            let all = log.whole_fold();
+            self.retire_patches(file, log, shape.size, all);
         }
     }
 

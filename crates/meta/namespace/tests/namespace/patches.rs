@@ -265,3 +265,17 @@ fn past_a_bound_folding_is_urgent_and_then_commits_wait_for_it() {
     fs.fold_all(file, 50, None);
     assert!(!next.awaits_folding(&fs.thresholds));
 }
+
+#[test]
+fn folding_is_urgent_once_patches_keep_far_more_bytes_than_the_file_has() {
+    let (mut script, _) = patched();
+    let urgencies = [(); 3].map(|()| {
+        let fs = &mut script.fs;
+        let mut txn = fs.begin("admin");
+        fs.run(&mut txn, &[write("/f", 0, vec![1; 10 << 20])]).unwrap();
+        fs.commit(&txn).unwrap();
+        fs.decide_all();
+        fs.view().patched_files(None).next().unwrap().is_urgent
+    });
+    assert_eq!(urgencies, [false, false, true]);
+}

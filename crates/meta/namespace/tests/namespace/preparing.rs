@@ -25,7 +25,7 @@ fn the_sequencer_builds_a_new_block_again_only_if_its_receipts_have_changed() {
         fs.draft().commit(&txn, &block(copies_at_commit)).unwrap();
         fs.decide_all();
         let (_, row) = fs.view().blocks(None).next().unwrap();
-        assert_eq!((row.copies, row.coding_due_s()), (copies(copies_at_commit), Some(due_s)));
+        assert_eq!((row.coding_due_s(), row.copies), (Some(due_s), copies(copies_at_commit)));
     }
 }
 
