@@ -15,7 +15,7 @@ use pactfs_types::op::Detail;
 use crate::dice::Dice;
 use crate::jobs::{Habits, JobPlan, Variety};
 use crate::knobs::{Knobs, SHUFFLE_SERVICE, names};
-use crate::scripts::{SECOND, play_adjusted, until};
+use crate::scripts::{SECOND, play_adjusted, replace_coordinator, until};
 use crate::wiretap::Moment;
 use crate::world::World;
 
@@ -151,6 +151,34 @@ fn a_long_maps_run_is_saved_in_the_background_and_outlives_its_worker() {
         }
     });
     assert!(SAVED.load(Relaxed) >= 4, "{SAVED:?}");
+}
+
+/// Random faults end before any map is long enough to be saved, so these come later. Each strikes while a block is being stored.
+#[test]
+fn a_map_counts_once_whoever_dies_while_runs_are_saved_in_the_background() {
+    let adjust = |knobs: &mut Knobs| {
+        let plan = one_job(knobs, 6, (8, 3), 45_000);
+        (plan.variety, plan.has_duplicates, plan.map_habits.changes) = (Variety::Chance(30), true, 20);
+        plan.reduce_habits.takes_ms_max = 4000;
+    };
+    play_adjusted(16, adjust, |world| async move {
+        let kill_some = async {
+            world.host.sleep(30 * SECOND).await;
+            for _ in 0..3 {
+                let storing = world.wiretap.lock().await_moment(Moment::BlockCall, 0);
+                let Ok(Ok([caller, _])) = world.host.timeout(20 * SECOND, storing).await else { continue };
+                world.host.sleep(world.dice.millis(1..=40)).await;
+                match world.dice.below(3) {
+                    0 if caller.starts_with("worker") => world.machine(caller).kill(),
+                    1 => world.all(Role::Scheduler).for_each(|machine| machine.kill()),
+                    _ => replace_coordinator(&world),
+                }
+                world.machines.iter().for_each(|machine| world.start(machine.name));
+                world.host.sleep(3 * SECOND).await;
+            }
+        };
+        join(run_and_check(&world), kill_some).await;
+    });
 }
 
 /// Commands and disks take next to no time, so the simulated clock counts round trips in a row. A query takes two, since the

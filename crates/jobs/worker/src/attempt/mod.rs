@@ -47,7 +47,7 @@ use crate::error::{AttemptError, AttemptResult};
 use crate::machine_lock;
 use crate::machine_lock::MachineLock;
 use crate::outputs::write_behind::WriteBehind;
-use crate::slots::Slot;
+use crate::slots::{Loan, Slot};
 use crate::streams::StderrTail;
 use crate::streams::timeout::Timeout;
 use crate::work_directory::AttemptFolder;
@@ -299,6 +299,25 @@ impl RunningAttempt {
         self.report(AttemptProgress::Running { asleep: false, moved_bytes: 0 });
     }
 
+    fn may_lend(&self, slot: &Slot<'_>) -> bool {
+        matches!(slot, Slot::Own { .. }) && self.assignment.attempt.allowance.cores == 1
+    }
+
+    /// Tells the scheduler whether the attempt lends its slot. If it does, that lasts until the result is dropped.
+    fn set_lending(&self, is_lending: bool) -> Option<Loan<'_>> {
+        *self.is_lending.lock() = is_lending;
+        self.report_running(false);
+        is_lending.then(|| self.context.loans.lend())
+    }
+
+    fn report_running(&self, asleep: bool) {
+        let moved_bytes = roughly(self.usage.lock().moved_bytes);
+        self.report(match *self.is_lending.lock() {
+            true => AttemptProgress::Lending { moved_bytes },
+            false => AttemptProgress::Running { asleep, moved_bytes },
+        });
+    }
+
     fn note_exit(&self) {
         *self.exited.lock() = Some(self.context.host.now());
         self.report(AttemptProgress::Committing);
@@ -321,4 +340,10 @@ impl RunningAttempt {
 /// Reasons may quote paths and data, and end up in notes.
 fn brief(reason: String) -> String {
     reason.chars().take(1000).collect()
+}
+
+/// Whole mebibytes, to three binary digits, so that a long task has news for the scheduler only now and then.
+fn roughly(bytes: u64) -> u64 {
+    let dropped = bytes.checked_ilog2().unwrap_or(0).saturating_sub(2).max(20);
+    bytes >> dropped << dropped
 }

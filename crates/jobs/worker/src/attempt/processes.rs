@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use pactfs_client::{Sharing, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::Stage;
-use pactfs_job_api::protocol::{AttemptProgress, CommandUsage, Input};
+use pactfs_job_api::protocol::{CommandUsage, Input};
 use pactfs_job_api::spec::StageProgram;
 use pactfs_mount::DataView;
 use pactfs_records::{Partitioning, Reading};
@@ -168,7 +168,7 @@ impl RunningAttempt {
 
     /// [Lends](crate::slots) the attempt's slot for as long as its commands mostly wait for the filesystem.
     async fn lend_while_waiting(&self, slot: &Slot<'_>, sharing: &Sharing) -> Infallible {
-        if !matches!(slot, Slot::Own { .. }) || self.assignment.attempt.allowance.cores > 1 {
+        if !self.may_lend(slot) {
             return std::future::pending().await;
         }
         let (host, mut loan) = (&self.context.host, None);
@@ -180,19 +180,9 @@ impl RunningAttempt {
             let is_to_lend =
                 is_waiting || slots::is_to_lend(loan.is_some(), sharing.waited() - waited, host.now() - began);
             if is_to_lend != loan.is_some() {
-                loan = is_to_lend.then(|| self.context.loans.lend());
-                *self.is_lending.lock() = is_to_lend;
-                self.report_running(false);
+                loan = self.set_lending(is_to_lend);
             }
         }
-    }
-
-    fn report_running(&self, asleep: bool) {
-        let moved_bytes = roughly(self.usage.lock().moved_bytes);
-        self.report(match *self.is_lending.lock() {
-            true => AttemptProgress::Lending { moved_bytes },
-            false => AttemptProgress::Running { asleep, moved_bytes },
-        });
     }
 
     pub(super) async fn report_outages(&self) -> Infallible {
@@ -432,10 +422,4 @@ impl RunningAttempt {
             ..work_directory.launch(setting.folder, attempt.allowance.memory_bytes)
         }
     }
-}
-
-/// Whole mebibytes, to three binary digits, so that a long task has news for the scheduler only now and then.
-fn roughly(bytes: u64) -> u64 {
-    let dropped = bytes.checked_ilog2().unwrap_or(0).saturating_sub(2).max(20);
-    bytes >> dropped << dropped
 }

@@ -34,6 +34,8 @@ impl RunningAttempt {
 
         let slot = self.take_slot().await?;
         self.note_start();
+        // A script's waits are not measured, so some lend their slots by chance.
+        let loan = self.set_lending(self.may_lend(&slot) && self.context.host.random().is_multiple_of(4));
         let ScriptOutput { stdout, used_txn } = tokio::select! {
             biased;
             Err(error) = txn.ended() => Err(error.into()),
@@ -48,7 +50,7 @@ impl RunningAttempt {
             }
             _ => Printed::Part(txn.stager(None).finish_with(stdout).await?),
         };
-        drop(slot);
+        drop((loan, slot));
         self.note_exit();
         let (rows, _, commit_adds_rows) =
             self.collect_rows(used_txn.then_some(&txn), Vec::new(), data.as_deref()).await?;
