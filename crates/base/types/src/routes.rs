@@ -67,10 +67,12 @@ impl RoutedBlock {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPiece {
     pub block: RoutedBlock,
-    /// Any byte of the piece.
+    /// Where the piece begins.
     pub offset: u32,
     /// How many more datanodes may be asked in a row. At 0 the piece must come from the disk of the one that is asked.
     pub hops_left: u8,
+    /// The asker has lately had several machines want one piece of the block. A holder then refuses those who would go round the routes.
+    pub is_crowded: bool,
 }
 
 /// How far the route of a piece served other machines too.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pactfs_types::NodeName;
 use pactfs_types::config::Layout;
+use pactfs_types::datanode::Request;
+use pactfs_types::{NodeName, coordinator, wire};
 use parking_lot::Mutex;
 
 use super::*;
@@ -21,6 +22,8 @@ const FILE_BYTES: u64 = 12 << 20;
 struct Traffic {
     sent_bytes: BTreeMap<usize, u64>,
     called: BTreeMap<usize, BTreeSet<(NodeName, NodeName)>>,
+    /// The readers that have used another machine's datanode as their relay.
+    routed_elsewhere: BTreeSet<NodeName>,
 }
 
 impl Traffic {
@@ -58,6 +61,9 @@ async fn all_read(world: &World, readers: &[Client], files: &[(FsPath, Bytes)]) 
             *seen.lock().sent_bytes.entry(number(passage.from)).or_default() += passage.frame.body.len() as u64;
         } else {
             seen.lock().called.entry(number(passage.from)).or_default().insert((passage.from, passage.to));
+            if let Ok(Request::GetRouted(_)) = wire::decode(&passage.frame.head) {
+                seen.lock().routed_elsewhere.insert(passage.from);
+            }
         }
     }));
     try_join_all(readers.iter().map(|reader| read_all(reader, files))).await.unwrap();
@@ -105,5 +111,36 @@ fn small_files_on_all_datanodes_come_through_a_few_dozen_connections() {
         let traffic = all_read(&world, &readers(&world), &files).await;
         // The few that were served before the crowd was noticed are ahead of it, and go on reading from the holders.
         assert!(traffic.connections()[MACHINES * 3 / 4] <= 24, "{:?}", traffic.connections());
+    });
+}
+
+#[test]
+fn a_machine_whose_datanode_is_sick_still_relays_for_itself() {
+    play_adjusted(1, adjust, |world| async move {
+        let (files, sick) = (store(&world, [FILE_BYTES]).await.unwrap(), "dn7".parse().unwrap());
+        let operator = world.client(Role::Admin);
+        let is_sick = async || {
+            let listed = operator.request(&coordinator::Request::Datanodes).await.unwrap();
+            let coordinator::Response::Datanodes(listed) = listed else { panic!("{listed:?}") };
+            listed.iter().any(|it| it.name == sick && it.sickness.is_some())
+        };
+        let process = world.machine(sick).process().unwrap();
+        let starving = world.host.spawn({
+            let host = world.host.clone();
+            async move {
+                loop {
+                    process.pause();
+                    host.sleep(SECOND / 8).await;
+                    process.resume();
+                    host.sleep(SECOND / 50).await;
+                }
+            }
+        });
+        while !is_sick().await {
+            world.host.sleep(SECOND).await;
+        }
+        let traffic = all_read(&world, &readers(&world), &files).await;
+        drop(starving);
+        assert!(traffic.routed_elsewhere.is_empty(), "{:?}", traffic.routed_elsewhere);
     });
 }

@@ -194,7 +194,7 @@ async fn fetch_all(
         let routed = sources[&want.block].routed.clone().filter(|_| !is_near && !relays.is_empty());
         ChunkSpan {
             is_crowded: routed.as_ref().is_some_and(|block| plane.crowds.is_expected_at(block, now)),
-            routing: routed.map(|block| Routing { block, untried: relays.clone() }),
+            routing: routed.map(|block| Routing::new(block, want.range.start, &relays)),
             in_run: if is_short {
                 None
             } else {
@@ -322,6 +322,18 @@ struct Routing {
     block: Arc<RoutedBlock>,
     /// Relays, best first.
     untried: Vec<Arc<DatanodePeer>>,
+    /// The same for all of our spans, so that a holder counts us as one machine.
+    first_relay: NodeName,
+}
+
+impl Routing {
+    /// The substitutes take turns, since one that sent us a whole file besides its usual share would hold up its group.
+    fn new(block: Arc<RoutedBlock>, offset: u32, relays: &[Arc<DatanodePeer>]) -> Self {
+        let (own, substitutes) = relays.split_at(usize::from(relays[0].is_near));
+        let turn = block.id.index as usize + (offset / SPAN_BYTES_MAX) as usize;
+        let in_turn = (0..substitutes.len().min(2)).map(|nth| &substitutes[(turn + nth) % substitutes.len()]);
+        Self { untried: own.iter().chain(in_turn).cloned().collect(), first_relay: relays[0].name, block }
+    }
 }
 
 impl ChunkSpan {
@@ -338,7 +350,7 @@ impl ChunkSpan {
     /// The relay to ask next, if it is to be routed.
     fn take_relay(&mut self) -> Option<Arc<DatanodePeer>> {
         let Routing { untried, .. } = self.routing.as_mut().filter(|_| self.is_crowded)?;
-        if let Some(best) = (0..untried.len()).min_by_key(|&at| untried[at].is_suspect()) {
+        if let Some(best) = (0..untried.len()).min_by_key(|&at| untried[at].is_lost_as_relay()) {
             return Some(untried.remove(best));
         }
         self.routing = None;
@@ -352,16 +364,17 @@ impl ChunkSpan {
             offset: range.start,
             bytes: range.len() as u32,
             reads_on: self.in_run.is_some_and(|it| it.reads_on),
-            relay: routing.and_then(|routing| routing.untried.first()).map(|relay| relay.name),
+            relay: routing.map(|routing| routing.first_relay),
         }
     }
 
-    fn as_routed(&self, crowds: &Crowds) -> RoutedRange {
+    /// Only our own machine's relay is asked for the bytes that follow, and so only it should fetch them.
+    fn as_routed(&self, crowds: &Crowds, relay: &DatanodePeer) -> RoutedRange {
         let (Routing { block, .. }, range) = (self.routing.as_ref().expect("it has had a relay"), &self.want.range);
         let tickets = if let ReadPermit::Reader(tickets) = &self.permit { &tickets[..] } else { &[] };
         let named = tickets.iter().flat_map(|ticket| &ticket.claim.ranges).filter(|it| it.contains(&range.end));
         let named_bytes = named.map(|named| named.end - range.end).max().unwrap_or(0);
-        let ahead_bytes = crowds.note_read(block, range).min(named_bytes);
+        let ahead_bytes = crowds.note_read(block, range).min(if relay.is_near { named_bytes } else { 0 });
         RoutedRange { asked: self.as_asked(), block: RoutedBlock::clone(block), ahead_bytes }
     }
 
@@ -473,7 +486,7 @@ impl BlockFetch<'_> {
         for (key, get) in self.gets.iter().enumerate().skip(first_new) {
             let (spans, peer) = (get.spans.iter().map(|&index| &self.spans[index]), get.peer.clone());
             if get.is_routed {
-                let request = Request::GetRouted(spans.map(|span| span.as_routed(self.crowds)).collect());
+                let request = Request::GetRouted(spans.map(|span| span.as_routed(self.crowds, &peer)).collect());
                 let call = async move { peer.call_routed(&request).await };
                 self.calls.start(key, call, get.peer.clone().stalled_routed_read());
                 continue;

@@ -25,6 +25,7 @@ const DIRECTORY_AGE_MAX: Duration = Duration::from_secs(10);
 const DIRECTORY_ENTRIES_PER_AGE: usize = 32;
 /// However many callers meet trouble, the directory is fetched no more often than this.
 const DIRECTORY_AGE_MIN: Duration = Duration::from_millis(250);
+const RELAYS_MAX: usize = 8;
 
 pub struct Datanodes {
     host: Host,
@@ -64,8 +65,8 @@ impl Datanodes {
         self.directory.lock().down.contains(&name)
     }
 
-    /// The datanodes through which to route reads: that of our own machine, and then that of the next machine, in case ours
-    /// fails. A machine with no datanode has none.
+    /// The datanodes through which to route reads: that of our own machine, and then substitutes in case it fails. Those are
+    /// spread over the racks, since ours may have failed with its neighbours. A machine with no datanode has none.
     pub fn relays(&self) -> Vec<Arc<DatanodePeer>> {
         let directory = self.directory.lock();
         directory.relays.iter().filter_map(|name| directory.peers.get(name).cloned()).collect()
@@ -174,8 +175,11 @@ impl Datanodes {
 
 fn relays_of(machine: &str, listed: &[DatanodeInfo]) -> Vec<NodeName> {
     let Some(own) = listed.iter().find(|it| it.host == machine) else { return Vec::new() };
-    let mut relays = Vec::from_iter(listed.iter().filter(|it| it.can_relay()));
-    relays.sort_by_key(|it| ((&it.rack, &it.host) < (&own.rack, &own.host), &it.rack, &it.host, it.name));
+    let mut relays = Vec::from_iter(listed.iter().filter(|it| it.can_relay() || (it.live && it.host == machine)));
+    relays.sort_by_key(|it| {
+        ((&it.rack, &it.host) < (&own.rack, &own.host), &it.rack, &it.host, !it.can_relay(), it.name)
+    });
     relays.dedup_by_key(|it| &it.host);
-    relays.into_iter().take(2).map(|it| it.name).collect()
+    let stride = relays.len().div_ceil(RELAYS_MAX).max(1);
+    relays.into_iter().step_by(stride).map(|it| it.name).collect()
 }

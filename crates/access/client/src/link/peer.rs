@@ -102,6 +102,7 @@ struct PeerHealth {
     is_slow: [bool; 2],
     last_sign_of_life: Instant,
     last_failed_probe: Option<Instant>,
+    last_failed_route: Option<Instant>,
     /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
     next_probe: Option<Instant>,
     /// Whether it last said that it is sick. If so it stays a suspect.
@@ -200,7 +201,7 @@ impl DatanodePeer {
         let channel = &self.channels[DataLane::Read as usize];
         let answer =
             channel.call_until(request, Bytes::new(), channel.stands_still(self.options.datanode_timeout)).await;
-        let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect(failure))?;
+        let (answer, body) = answer.map_err(CallFailure::Lost).inspect_err(|failure| self.suspect_as_relay(failure))?;
         self.health.lock().last_sign_of_life = self.host.now();
         answer.map(|response| (response, body)).map_err(CallFailure::Refused)
     }
@@ -216,7 +217,19 @@ impl DatanodePeer {
                 alive_at = self.host.now();
             }
         }
-        self.suspect(&"it answers no probe");
+        self.suspect_as_relay(&"it answers no probe");
+    }
+
+    fn suspect_as_relay(&self, why: &dyn fmt::Display) {
+        self.health.lock().last_failed_route = Some(self.host.now());
+        self.suspect(why);
+    }
+
+    /// Whether it has failed a routed read, and not answered since. A relay that is only sick or slow is still the best one,
+    /// since it needs no disk, and its machine's link must carry the bytes anyway.
+    pub fn is_lost_as_relay(self: &Arc<Self>) -> bool {
+        let PeerHealth { last_failed_route, last_sign_of_life, .. } = *self.health.lock();
+        last_failed_route.is_some_and(|failed| failed >= last_sign_of_life) && self.is_suspect()
     }
 
     /// Has it take a part from `source`. It counts as an upload, but does not queue behind ours.

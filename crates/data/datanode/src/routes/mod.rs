@@ -116,10 +116,13 @@ impl Router {
 
     /// Gets one piece for another datanode.
     pub async fn serve(self: &Arc<Self>, asker: NodeName, get: GetPiece) -> Result<(Vec<Cell>, Sharing), Refusal> {
-        let GetPiece { block, offset, hops_left } = get;
-        let chunk = checksum::whole_chunks(offset.min(1 << 30)..offset.min(1 << 30) + 1, block.bytes);
+        let GetPiece { block, offset, hops_left, is_crowded } = get;
+        let chunk = offset..block.bytes.min(offset.saturating_add(CHUNK_BYTES));
         if hops_left == 0 {
             check(&block, &chunk)?;
+            if is_crowded {
+                self.crowds.note_crowd(block.id, self.host.now());
+            }
             let is_crowded = self.crowds.is_crowded(block.id, self.host.now());
             let chunks = self.read_own_copy(&block, block.piece_at(offset)).await?;
             return Ok((chunks, Sharing { is_crowded, lone_hops: 0 }));
@@ -263,8 +266,9 @@ impl Router {
         hops_left: u8,
         give_up: GiveUp,
     ) -> Result<Piece, Refusal> {
-        let request = Request::GetPiece(GetPiece { block: block.clone(), offset: range.start, hops_left });
         let asked_at = self.host.now();
+        let is_crowded = self.crowds.is_crowded(block.id, asked_at);
+        let request = Request::GetPiece(GetPiece { block: block.clone(), offset: range.start, hops_left, is_crowded });
         let (answer, body) = peer.call(&request, give_up, self.timeout).await.map_err(|_| Refusal::Busy)?;
         let Response::Piece { chunks, sharing, waited, intake_delay } = answer? else { return Err(Refusal::Corrupt) };
         if !checksum::matches(block.id, range.clone(), &chunks, &body) {

@@ -53,7 +53,7 @@ async fn a_relay_gives_only_what_a_ticket_names_even_if_it_has_the_rest() {
     assert!(matches!(short, Err(Refusal::Invalid(_))), "a range ends where a chunk does");
 
     for (node, hops_left) in [(&relay, 1), (&holder, 0)] {
-        let request = Request::GetPiece(GetPiece { block: routed.clone(), offset: 0, hops_left });
+        let request = Request::GetPiece(GetPiece { block: routed.clone(), offset: 0, hops_left, is_crowded: false });
         assert_eq!(node.call(request, Bytes::new()).await.err(), Some(Refusal::BadTicket));
     }
 }
