@@ -16,6 +16,15 @@ We found four ways in which that sort sent bytes twice. The sizes are reasoned f
 
 In the simulator, 34 workers that shuffle 31 MB now send each other under 1.0 times that, heads of messages included.
 
+This is a sort of 1 GB in 159 maps on 40 workers of one machine, one run each. The bytes are those of the workers' own ports, by the kernel's count.
+
+| reduces | GB sent, before | after | of that, pushed | from the last map to the first reduce, before | after |
+|---|---|---|---|---|---|
+| 40 | 0.98 | 0.98 | 0.98 | 505 ms | 9 ms |
+| 160 | 1.83 | 1.14 | 0.98 | 417 ms | 12 ms |
+
+With four reduces for each slot, a worker that has finished its own takes another's, and fetches that input again.
+
 ## When relays pay
 
 A storage machine of that cluster moved 84 MB/s each way on 2 cores. Machines of 4 and 8 cores answered 16,000 to 20,000 round trips a second, so we take 5,000 for one that both asks and answers on 2.
@@ -68,3 +77,5 @@ The first two rows spill and merge in every map, and are well within the aim of 
 It would also need a new stored format, and a fingerprint that does not depend on the worker's memory. So we did not build it.
 
 We mended the dear row instead. A reduce merged 256 runs at a time through scratch files, and fetched for one run at a time. It now merges as many as get 64 KiB each, and fills the empty buffers of all runs together.
+Run side by side on a busy machine, that took 5 and 9% from the dear row, and 1 to 3% from the others. There, four pairs gave these ratios to a sort in memory: 1.32 to 1.57, 1.32 to 1.41, and 0.93 to 1.19.
+So one pair in twelve missed the aim. The files were on tmpfs, so no disk's speed is in these figures.

@@ -56,6 +56,14 @@ So the worker now watches each attempt, which lends its slot while it waits for 
 The objection to that was that a loan cannot be called in, so that two tasks of an hour might share a core and its memory. We put the limit on the borrower instead. Its stage's tasks must take a second or less, and it cannot lend again.
 So a night of long tasks is scheduled as before, and a worker stays within twice its slots, which spare slots allowed already. A loan can cost one more message each way.
 
+With 4 ms of delay, 120 tasks that each read 16 small files took 1.9 to 2.4 s on four slots. As tasks of two cores on eight slots, which cannot lend and are not held ahead either, they took 3.5 to 4.2 s.
+
+**Whole nights on one machine showed no gain.** It was at a load of 50 to 115, so no core was idle. Three troubled nights took 9.5, 6.4 and 6.8 s against 12.0, 6.9 and 6.2.
+With delay the nights were bound by the one thread that delays packets, whose queue dropped 4% of them. In 5 of 13 such nights the new program stalled for seconds, and the old in none.
+In the three whose logs we kept, namenodes had stood down for losing packets. More tasks at once probably made the losses worse. So lending can deepen an overload, up to twice the tasks.
+
+The simulator found one bug in it: a worker that enrolled again kept its attempts and lost its count of lent slots.
+
 ## The tail
 
 A busy attempt got its duplicate after three times the usual time, and never before 1.5 s. A job could have three. But at a night's end the cluster is idle, and a duplicate takes far less than its peers did.
