@@ -60,7 +60,7 @@ With 4 ms of delay, 120 tasks that each read 16 small files took 1.9 to 2.4 s on
 
 **Whole nights on one machine showed no gain.** It was at a load of 50 to 115, so no core was idle. Three troubled nights took 9.5, 6.4 and 6.8 s against 12.0, 6.9 and 6.2.
 With delay the nights were bound by the one thread that delays packets, whose queue dropped 4% of them. In 5 of 13 such nights the new program stalled for seconds, and the old in none.
-In the three whose logs we kept, namenodes had stood down for losing packets. More tasks at once probably made the losses worse. So lending can deepen an overload, up to twice the tasks.
+In the three whose logs we kept, namenodes had stood down for losing packets. More tasks at once probably made the losses worse. So a task now lends only while its answers take 50 ms or less, where a patch task's took 20 at full size. We did not run those nights again with that rule.
 
 The simulator found one bug in it: a worker that enrolled again kept its attempts and lost its count of lent slots.
 

@@ -12,6 +12,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// A task's waits are judged over windows of a quarter of its age, within these bounds.
 const WINDOW_MIN: Duration = Duration::from_millis(16);
 const WINDOW_MAX: Duration = Duration::from_secs(1);
+/// Slower answers show a filesystem that is overloaded or failing over, and more tasks would only add to that.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(50);
 
 /// The slots that are lent.
 pub(crate) struct Loans {
@@ -73,10 +75,25 @@ pub(crate) fn window(age: Duration) -> Duration {
     (age / 4).clamp(WINDOW_MIN, WINDOW_MAX)
 }
 
-/// Whether a task is to lend its slot, now that it has `waited` for answers that came within the last `window`. Nothing is answered
-/// during a failover, so that starts no further tasks.
-pub(crate) fn is_to_lend(is_lending: bool, waited: Duration, window: Duration) -> bool {
-    3 * waited >= window * if is_lending { 1 } else { 2 }
+/// How a task has waited for the filesystem, over one window.
+pub(crate) struct Waits {
+    pub window: Duration,
+    /// For the `answers` that came within it.
+    pub waited: Duration,
+    pub answers: u64,
+    /// If it still waits.
+    pub unanswered_for: Option<Duration>,
+}
+
+impl Waits {
+    /// A task begins to lend at two thirds of its time, and stops below a third.
+    pub fn is_to_lend(&self, is_lending: bool) -> bool {
+        if self.answers == 0 {
+            return is_lending && self.unanswered_for.is_some_and(|time| time <= ANSWER_TIME_MAX);
+        }
+        self.waited.div_f64(self.answers as f64) <= ANSWER_TIME_MAX
+            && 3 * self.waited >= self.window * if is_lending { 1 } else { 2 }
+    }
 }
 
 #[cfg(test)]
@@ -84,6 +101,20 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn a_task_lends_while_it_mostly_waits_for_answers_that_are_quick() {
+        let ms = Duration::from_millis;
+        let judge = |waited, answers, unanswered_for: Option<u64>| {
+            let waits = Waits { window: ms(100), waited: ms(waited), answers, unanswered_for: unanswered_for.map(ms) };
+            [false, true].map(|is_lending| waits.is_to_lend(is_lending))
+        };
+        assert_eq!(judge(90, 20, None), [true, true]);
+        assert_eq!(judge(50, 20, None), [false, true]);
+        assert_eq!(judge(20, 20, None), [false, false]);
+        assert_eq!(judge(0, 0, Some(20)), [false, true]);
+        assert_eq!([judge(90, 1, None), judge(0, 0, Some(100))], [[false, false]; 2], "the filesystem is slow");
+    }
 
     #[test]
     fn a_loan_that_is_called_in_while_it_is_borrowed_is_not_lent_again() {

@@ -53,6 +53,7 @@ struct ParticipantActivity {
     last_answer: Option<Instant>,
     /// For how long any request had been in progress, until the last answer.
     waited: Duration,
+    answers: u64,
     closed: bool,
 }
 
@@ -76,6 +77,7 @@ impl Drop for InProgress<'_> {
     fn drop(&mut self) {
         let mut activity = self.0.lock();
         let (now, since) = (Instant::now(), activity.busy_since.max(activity.last_answer));
+        activity.answers += 1;
         activity.waited += since.map_or(Duration::ZERO, |since| now - since);
         (activity.in_progress, activity.last_answer) = (activity.in_progress - 1, Some(now));
     }
@@ -108,8 +110,9 @@ impl JoinService {
         activity.busy_since.max(activity.last_answer).filter(|_| activity.in_progress > 0)
     }
 
-    pub fn waited(&self) -> Duration {
-        self.activity.lock().waited
+    pub fn waits(&self) -> (Duration, u64) {
+        let activity = self.activity.lock();
+        (activity.waited, activity.answers)
     }
 
     /// Which snapshot had each name.

@@ -72,9 +72,9 @@ impl Sharing {
         self.service.unanswered_since()
     }
 
-    /// For how long in all some participant has waited for us, until the last answer.
-    pub fn waited(&self) -> Duration {
-        self.service.waited()
+    /// For how long in all some participant has waited for us, until the last answer, and how many answers there were.
+    pub fn waits(&self) -> (Duration, u64) {
+        self.service.waits()
     }
 
     /// The named snapshots that participants have read, or asked for. The transaction itself knows of none.

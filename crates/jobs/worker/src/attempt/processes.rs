@@ -173,12 +173,16 @@ impl RunningAttempt {
         }
         let (host, mut loan) = (&self.context.host, None);
         loop {
-            let (began, waited) = (host.now(), sharing.waited());
+            let (began, (waited_before, answers_before)) = (host.now(), sharing.waits());
             host.sleep(slots::window(self.elapsed())).await;
-            // A loan lasts through a request that takes longer than the window.
-            let is_waiting = loan.is_some() && sharing.waited() == waited && sharing.unanswered_since().is_some();
-            let is_to_lend =
-                is_waiting || slots::is_to_lend(loan.is_some(), sharing.waited() - waited, host.now() - began);
+            let ((waited, answers), unanswered_since) = (sharing.waits(), sharing.unanswered_since());
+            let waits = slots::Waits {
+                window: host.now() - began,
+                waited: waited - waited_before,
+                answers: answers - answers_before,
+                unanswered_for: unanswered_since.map(|since| since.elapsed()),
+            };
+            let is_to_lend = waits.is_to_lend(loan.is_some());
             if is_to_lend != loan.is_some() {
                 loan = self.set_lending(is_to_lend);
             }
