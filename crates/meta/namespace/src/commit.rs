@@ -48,10 +48,10 @@ const CENSUS_WORK_MAX: usize = 512;
 struct FileChange<'t> {
     old: Shape,
     patch: Cow<'t, Patch>,
-    /// The ranges whose old bytes go.
-    holes: Vec<Range<u64>>,
-    /// Whether the edits are laid over the file as [patches](crate::rows::patches). If not, these extents meet `holes`.
+    /// Whether the edits are laid over the file as [patches](crate::rows::patches).
     is_laid_over: bool,
+    /// If not: the ranges whose old bytes go, and the extents that meet them.
+    holes: Vec<Range<u64>>,
     replaced: Vec<StoredExtent>,
     /// Where it is cut by a new era. The extents that start there or later are not among `replaced`.
     era_from: Option<u64>,
@@ -182,7 +182,7 @@ impl Draft {
         for (inode, touch) in transaction.touches(merge) {
             let fragments = files.get(&inode).map(|change| self.apply_file(inode, change, &mut references));
             let fragments = fragments.or(built.files.get(&inode).copied()).unwrap_or(0);
-            let appends = files.get(&inode).is_some_and(|change| change.holes.is_empty());
+            let appends = files.get(&inode).is_some_and(|change| change.patch.only_appends_to(change.old.size));
             self.merge_activity(transaction, inode, &touch, fragments, appends);
         }
         if let Some(keep) = transaction.writes.revives().then(|| self.view().keep()).flatten() {
@@ -247,7 +247,7 @@ impl Draft {
             Error::conflict(format!("a file grew too large for what transaction {id} appends; nothing was changed"))
         })?;
         let laid_over = |old: Shape, patch: Cow<'t, Patch>| {
-            let (holes, replaced, borrowed) = (patch.hides(old.size), Vec::new(), Vec::new());
+            let (holes, replaced, borrowed) = Default::default();
             FileChange { old, patch, holes, is_laid_over: true, replaced, era_from: None, staged, borrowed }
         };
         if self.is_laid_over(&old, &patch) {
@@ -356,7 +356,7 @@ impl Draft {
         let Inode { copies, coding, .. } =
             self.view().get(&Inode::key(file)).expect("validation found a path to the file");
         if *is_laid_over {
-            let edits = (patch.extents().collect(), patch.holes_in(holes));
+            let edits = (patch.extents().collect(), patch.holes_over(old.size));
             self.add_patches(file, old.clone(), patch.size_over(old.size), edits, (copies, coding), references);
             return 0;
         }

@@ -45,7 +45,9 @@ impl Transaction {
         let built = self.build_rows(&merge, blocks, settings, now_ns).ok();
         let new_blocks = blocks.iter().map(|block| Block::key(BlockId { txn: self.id(), index: block.index }));
         let homes = self.shifts(&merge).map(|(file, folder, _)| home_key(file, folder));
-        let activities = self.writes.touches.keys().filter(|&&it| !self.made(it)).map(|&it| InodeActivity::key(it));
+        // A folder's activity is in the sequencer's cache whenever the folder is busy enough to matter.
+        let older = self.writes.touches.iter().filter(|(inode, touch)| touch.kind != Kind::Dir && !self.made(**inode));
+        let activities = older.map(|(&file, _)| InodeActivity::key(file));
         let edited = self.edited_files().flat_map(|file| [Inode::key(file), size_key(file)]);
         let keys = new_blocks.chain(homes).chain(activities).chain(edited).take(PREFETCHED_ROWS_MAX);
         // A row that batches in flight have written is in the sequencer's memory, and what is found here would be stale.

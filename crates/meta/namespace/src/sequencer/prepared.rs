@@ -44,12 +44,11 @@ pub(crate) struct BuiltRows {
 
 pub(crate) struct Prepared {
     pub built: Option<BuiltRows>,
-    /// The decided position at which the rest was found.
-    pub at: Position,
-    /// Rows that the sequencer will probably read.
+    /// Rows that the sequencer will probably read, as they were `at` a decided position.
     pub prefetched: Vec<FoundRow>,
-    /// If all the rows that the transaction has read still held: their places in the table of recent writes.
-    pub read_slots: Option<Vec<u32>>,
+    pub at: Position,
+    /// A position at which all the rows that the transaction has read held, and their places in the table of recent writes.
+    pub read_slots: Option<(Position, Vec<u32>)>,
 }
 
 impl Draft {

@@ -119,14 +119,20 @@ impl Patch {
         starts.chain(self.punched.iter().take_while(|hole| hole.start < kept).map(drop)).take(count).count() == count
     }
 
-    /// The parts of `hidden`, which is what [`Self::hides`] gave, that are left as holes.
-    pub fn holes_in(&self, hidden: &[Range<u64>]) -> Vec<Range<u64>> {
-        let gaps = hidden.iter().filter(|_| self.punches() || self.cut.is_some()).flat_map(|range| {
+    /// The parts of a file of `base_size` that this leaves as holes, in order and apart.
+    pub fn holes_over(&self, base_size: u64) -> Vec<Range<u64>> {
+        let hidden = if self.punches() || self.cut.is_some() { self.hides(base_size) } else { Vec::new() };
+        let gaps = hidden.into_iter().flat_map(|range| {
             let written = self.meeting(range.clone()).map(|extent| extent.offset..extent.end());
             let mut start = range.start;
             written.chain(iter::once(range.end..range.end)).map(move |it| mem::replace(&mut start, it.end)..it.start)
         });
         gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Whether this leaves all the bytes of a file of `base_size` as they are.
+    pub fn only_appends_to(&self, base_size: u64) -> bool {
+        self.cut.is_none_or(|cut| cut >= base_size) && !self.overwrites_ranges(base_size, 1)
     }
 
     /// The parts of `range` in which no hole was punched.

@@ -38,6 +38,8 @@ use crate::rows::extents::FileExtent;
 
 /// How many stale reads are looked at, to choose the one that a conflict reports.
 const STALE_COMPARED_MAX: usize = 64;
+/// A snapshot that is so few batches old leaves too little to validate ahead of the sequencer.
+const FRESH_BATCHES_MAX: u64 = 1;
 
 impl Transaction {
     /// Checks that everything read is the same in the draft's rows, but for missing parents that can be merged.
@@ -59,7 +61,7 @@ impl Transaction {
     fn first_conflict(&self, draft: &Draft, merge: &Merge) -> Option<Error> {
         let rows_hold = self.prepared.as_ref().filter(|_| merge.is_empty()).is_some_and(|prepared| {
             let slots = prepared.read_slots.as_ref();
-            slots.is_some_and(|slots| draft.shortcuts.recent.are_unwritten_since(slots, prepared.at))
+            slots.is_some_and(|(held, slots)| draft.shortcuts.recent.are_unwritten_since(slots, *held))
         });
         let rows = (!rows_hold).then(|| self.reads.stale_rows(draft, self.snapshot(), merge, self.checked));
         let stale = rows.into_iter().flatten().chain(self.reads.stale_contents(draft, &self.snapshot));
@@ -87,14 +89,17 @@ impl Transaction {
     }
 
     /// Validates what is cheap to validate against the rows that are decided up to `at`, so that the commit need only look at
-    /// later writes. If all the rows that it has read hold, returns their places in the table of recent writes.
-    pub(crate) fn validate_ahead(&mut self, decided: &DecidedRows, at: Position) -> Option<Vec<u32>> {
-        self.reads.pass_patches(decided, at, &self.snapshot);
-        if self.reads.stale_rows(decided, self.snapshot(), &Merge::default(), self.checked).next().is_some() {
-            return None;
+    /// later writes. Returns [`Prepared::read_slots`](crate::sequencer::prepared::Prepared::read_slots).
+    pub(crate) fn validate_ahead(&mut self, decided: &DecidedRows, at: Position) -> Option<(Position, Vec<u32>)> {
+        let mut held = self.snapshot();
+        if at.0.saturating_sub(held.0) > FRESH_BATCHES_MAX {
+            self.reads.pass_patches(decided, at, &self.snapshot);
+            if self.reads.stale_rows(decided, held, &Merge::default(), self.checked).next().is_some() {
+                return None;
+            }
+            (held, self.checked) = (at, self.reads.checked_at(at));
         }
-        self.checked = self.reads.checked_at(at);
-        self.reads.keys().map(RecentWrites::slot_of).collect()
+        Some((held, self.reads.keys().map(RecentWrites::slot_of).collect::<Option<_>>()?))
     }
 
     /// Up to `limit` things that this has read, and others have changed since.

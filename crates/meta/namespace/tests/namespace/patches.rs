@@ -279,3 +279,29 @@ fn folding_is_urgent_once_patches_keep_far_more_bytes_than_the_file_has() {
     });
     assert_eq!(urgencies, [false, false, true]);
 }
+
+/// The zeros lie beneath a patch that shows a hole, so they are older than the snapshot and yet unseen by it.
+#[test]
+fn zeros_that_a_fold_uncovers_do_not_make_up_for_bytes_that_are_gone() {
+    let (mut script, file) = patched();
+    let fs = &mut script.play("now punch /f 3 2").fs;
+    fs.draft().begin_fold(file);
+    fs.decide_all();
+    let filling = Gathering { holes: Holes::Fill { oldest_snapshot: Position::NEWEST }, ..GATHERING };
+    let step = fs.view().plan_fold(file, 4, Some(filling)).unwrap();
+    assert!(step.gathered().is_some_and(|run| run.zeros_after().sum::<u32>() == 2) && fs.fold(&step));
+    script.play("now mkdir /later \n t read /f 3 4 => ..BB \n t mkdir /result").fs.fold_all(file, 50, None);
+    script.play("now punch /f 5 2 \n t commit => conflict");
+}
+
+/// The step would otherwise let go of blocks at the number of copies that they had before.
+#[test]
+fn a_step_that_was_planned_before_the_base_changed_is_refused() {
+    let (mut script, file) = patched();
+    script.fs.draft().begin_fold(file);
+    script.fs.decide_all();
+    let step = script.fs.view().plan_fold(file, 50, None).unwrap();
+    assert!(!script.play("now copies /f 2").tidy().fs.fold(&step));
+    script.fs.fold_all(file, 50, None);
+    script.play("now cat /f => 0AA34BB78CCbcDDf");
+}

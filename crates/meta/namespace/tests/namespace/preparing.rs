@@ -36,7 +36,7 @@ fn what_changes_after_the_preparation_still_conflicts() {
         let mut script = Script::new();
         let fs = &mut script.play("now put /f 0123456789; create /g").fs;
         let mut txn = prepared(fs, &format!("{read}; mkdir /result"));
-        script.play(&format!("now {patch}")).fs.prepare(&mut txn, 0);
+        script.play(&format!("now {patch} \n now mkdir /other")).fs.prepare(&mut txn, 0);
         let fs = &mut script.play(&format!("now {change}")).fs;
         assert_eq!(fs.commit(&txn).unwrap_err().kind, ErrorKind::Conflict, "{read}");
     }
@@ -47,7 +47,7 @@ fn a_later_step_is_neither_lost_nor_taken_for_validated() {
     let mut script = Script::new();
     let fs = &mut script.play("now put /f 0123456789").fs;
     let [mut writer, mut reader] = ["put /a x", "read /f 9 1; mkdir /result"].map(|step| prepared(fs, step));
-    let fs = &mut script.play("now write /f 0 A; write /f 2 B; write /f 4 C; write /f 6 D").fs;
+    let fs = &mut script.play("now write /f 0 A; write /f 2 B; write /f 4 C; write /f 6 D \n now mkdir /other").fs;
     fs.prepare(&mut reader, 0);
     fs.run(&mut reader, &parse("read /f 0 1")).unwrap();
     assert_eq!(fs.commit(&reader).unwrap_err().kind, ErrorKind::Conflict);
