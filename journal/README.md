@@ -134,6 +134,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [read-path](read-path.md) | How does a worker fetch a reference once, and what does a task pay to read? |
 | [routes](routes.md) | How do all machines read one reference at once? |
 | [crowds](crowds.md) | How did a tracker do that, and why did it fail on 500 machines? |
+| [slow-machines-and-copies](slow-machines-and-copies.md) | Where do large blocks go when all write at once, and which copy is read when some machines are slow? |
 | [long-reads](long-reads.md) | Which copy should a reader ask when disks or links are the limit? |
 | [write-behind](write-behind.md) | How is an output uploaded while it is written, when it may yet change or be a temporary file? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |

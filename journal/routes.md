@@ -22,7 +22,20 @@ Datanodes pass whole pieces to one another without tickets, as they do fragments
 
 ## What it gains
 
-The figures with `links` are still to come.
+`verify/yardsticks/links --hosts 32 --mbit 150 --block-mib 32 --only long_reference`, with the file cut to 128 MiB. The limit is 7.2 s, and 21.5 s for a slow host. These are **single runs** under a load of 60 to 90 on 32 cores,
+of 0.7.0 in the profile `quick` and of the new program in the dev profile. Columns give the second at which that share of the tasks had ended.
+
+| | program | half | 85% | last | busiest link, in files |
+|---|---|---|---|---|---|
+| no faults | tracker | 11.5 | 11.6 | 11.7 | 1.3 |
+| | routes | 10.3 | 10.6 | 12.4 | 1.3 |
+| `--slow`: three links at a third | tracker | 15.6 | 15.8 | 27.1 | 1.9 |
+| | routes | 10.2 | 11.6 | 29.0 | 1.3 |
+| `--pause`: four datanodes of one rack, which is half of a group | tracker | 13.7 | 14.2 | 19.0 | 2.0 |
+| | routes, with the next machine as the one substitute relay | 15.1 | 16.1 | 20.6 | 2.1 |
+| | routes, with seven substitutes spread over the racks: kept | 13.8 | 14.0 | 16.4 | 1.4 |
+
+**At 32 machines the routes gain little, unless some are slow.** The tracker failed only in the hundreds, which this machine cannot run with limited links. 48 hosts read 256 MiB in 19.4 s at the median and 23.6 s at the last, against a limit of 14.3.
 
 In the simulator, 96 machines read one file of 12 MiB in three blocks. The busiest sends 1.5 to 1.6 times the file, 1.2 if it is coded, and 1.9 to 2.2 with a holder and three others paused or dead. Part of that is what holders serve before they have noticed the crowd.
 A machine opens at most 21 connections, or 30 for the coded file. For 300 small files, seven machines in eight open 9 to 16. [Tests](../verify/sim/src/scripts/crowds.rs) hold those counts.
@@ -42,4 +55,6 @@ These are single runs of `links`, under a load of 40 to 130 on 32 cores.
 
 - The dozen machines that are served before a crowd of short reads is noticed stay ahead of it, and go on dialing holders.
 - A machine with no datanode reads from the holders.
+- With no faults, the last reader ends up to a third later than the 85th percentile. We did not find why.
+- Half of a group that fails leaves the other half twice the work, since groups lie within racks.
 - A slow machine still takes the whole file over its own link.
