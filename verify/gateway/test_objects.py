@@ -6,11 +6,14 @@ import json
 import os
 import random
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
+from botocore.exceptions import BotoCoreError, ClientError
 
 from rig import MIB, PROGRAM, Cluster, User, begin_reply, eventually, read_reply, refusal, send_head
 
@@ -118,7 +121,7 @@ def test_of_racing_conditional_writes_one_wins(cluster: Cluster, ada: User, buck
                 body = os.urandom(8)
                 try:
                     clients[nth].put_object(Bucket=bucket, Key=key, Body=body, **condition)
-                except clients[nth].exceptions.ClientError as error:
+                except ClientError as error:
                     assert error.response["Error"]["Code"] == "PreconditionFailed"
                     return None
                 return body
@@ -243,3 +246,36 @@ def test_the_audit_log_names_the_user(cluster: Cluster, ada: User, eve: User, bu
 
     done = {(ada.name, "gw1", "create", "done"), (ada.name, "gw1", "read", "done"), (eve.name, "gw1", "inspect", "refused")}
     eventually(lambda: done <= lines())
+
+
+def test_a_counter_loses_no_update_while_nodes_die(cluster: Cluster, ada: User, bucket: str) -> None:
+    """Each thread adds its own marks by compare-and-swap. A mark that was confirmed must stay, and none may be there twice."""
+    ada.s3.put_object(Bucket=bucket, Key="marks")
+    confirmed: list[str] = []
+    stop = threading.Event()
+
+    def add_marks(s3: Any) -> None:
+        while not stop.is_set():
+            mark = os.urandom(8).hex()
+            with suppress(BotoCoreError, ClientError):
+                old = s3.get_object(Bucket=bucket, Key="marks")
+                s3.put_object(Bucket=bucket, Key="marks", Body=old["Body"].read() + f"{mark} ".encode(), IfMatch=old["ETag"])
+                confirmed.append(mark)
+
+    def await_progress() -> None:
+        wanted = len(confirmed) + 10
+        eventually(lambda: len(confirmed) >= wanted)
+
+    with cluster.another_gateway() as (url, _), ThreadPoolExecutor(4) as threads:
+        adding = [threads.submit(add_marks, ada.client(it, retries={"total_max_attempts": 1})) for it in [url, ada.endpoint] * 2]
+        try:
+            for node in ["gw1", "dn1", ada.json("status")["coordinator"]]:
+                await_progress()
+                cluster.command("kill", node)
+                await_progress()
+                cluster.command("start", node)
+        finally:
+            stop.set()
+    assert [thread.exception() for thread in adding] == [None] * 4
+    marks = ada.read(bucket, "marks").decode().split()
+    assert len(marks) == len(set(marks)) and set(confirmed) <= set(marks)

@@ -87,6 +87,7 @@ def test_a_symbolic_link_that_leads_out_of_its_bucket(ada: User, bucket: str, ke
     ada.put(f"/{top}/real", b"real")
     for name, target in [("up", f"..{kept}"), ("out", kept), ("folder", f"/{bucket}"), ("in", "real"), ("far", f"/{top}/real")]:
         ada.pactfs("ln", "-s", target, f"/{top}/{name}")
+    ada.pactfs("ln", "-s", "loop", f"/{top}/loop")
     for key in ["up", "out", "folder/kept", "folder/new"]:
         assert [ada.send(method, f"/{top}/{key}", body=b"").code for method in ["GET", "PUT"]] == ["AccessDenied"] * 2
         assert refusal(ada.s3.copy_object, Bucket=top, Key="copy", CopySource=f"{top}/{key}") == "AccessDenied"

@@ -5,10 +5,10 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
 use s3s::checksum::ChecksumHasher;
-use s3s::crypto::{Checksum as _, Md5};
 use s3s::{S3Result, dto, s3_error};
 
 use crate::headers::text;
+use crate::md5::Md5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Algorithm {
@@ -129,7 +129,7 @@ impl Hasher {
     pub fn finish(self) -> Digests {
         let mut sums: dto::Checksum = self.chosen.finalize();
         let checksum = self.algorithm.and_then(|it| Some((it, checksum_field!(sums, it).take()?)));
-        Digests { md5: self.md5.finalize(), checksum }
+        Digests { md5: self.md5.finish(), checksum }
     }
 }
 

@@ -6,7 +6,7 @@
 //! A request passes [`server`], which has the connections, and [`callers`], which finds its token and bounds its load. It
 //! then goes to [`s3`] or to [`links`]. Both read through [`download`].
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod body;
 mod callers;
@@ -16,6 +16,8 @@ mod download;
 mod errors;
 mod headers;
 mod links;
+#[expect(unsafe_code, reason = "it calls a C library")]
+mod md5;
 mod object;
 mod s3;
 mod server;

@@ -3,7 +3,6 @@
 use pactfs_client::Transaction;
 use pactfs_types::op::{IfExists, Op, Removal, Step};
 use pactfs_types::{FsPath, TxnId};
-use s3s::crypto::{Checksum as _, Md5};
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{find_bucket, path_of};
@@ -16,6 +15,7 @@ use crate::conditions::Conditions;
 use crate::download::PARTS_FIELD;
 use crate::errors::OrS3;
 use crate::headers::{percent_encode, text};
+use crate::md5::Md5;
 use crate::object::{Description, Object, is_given_by_users, now_ns};
 
 /// As in S3, for all parts but the last.
@@ -202,7 +202,7 @@ fn describe_whole(
     parts.iter().for_each(|(_, part)| {
         md5.update(&hex::decode(part.etag().split('-').next().unwrap_or_default()).unwrap_or_default())
     });
-    let etag = format!("{}-{}", hex::encode(md5.finalize()), parts.len());
+    let etag = format!("{}-{}", hex::encode(md5.finish()), parts.len());
 
     let mut fields = Vec::from_iter(
         begun.fields().filter(|(name, _)| is_given_by_users(name)).map(|(name, value)| (name, value.to_owned())),

@@ -19,7 +19,7 @@ use crate::callers::Caller;
 use crate::errors::{OrS3, from_fs, is_absence, unexpected};
 use crate::object::Object;
 
-/// How many items the first request asks about. Each further one asks about four times as many.
+/// How many items a request asks about. It is the first of these until we have seen how many names folders have.
 const BREADTH_FIRST: usize = 8;
 const BREADTH_MAX: usize = 512;
 /// A listing asks for this many more names than are needed, since its last folders may sort after the names that follow.
@@ -37,18 +37,18 @@ pub struct Query<'a> {
 
 pub struct Page {
     /// A common prefix has no object.
-    pub keys: Vec<(String, Option<Object>)>,
+    pub keys: Vec<(String, Option<Box<Object>>)>,
     pub is_truncated: bool,
 }
 
 enum Item {
-    Object(Object),
+    Object(Box<Object>),
     /// A name whose kind is not known yet, or with `follow` a symbolic link.
     Name {
         follow: bool,
     },
     /// Its key ends in a slash. Only the folder that the prefix names is not described yet.
-    Folder(Option<Object>),
+    Folder(Option<Box<Object>>),
     /// The rest of a folder's names.
     Rest {
         folder: String,
@@ -59,8 +59,9 @@ enum Item {
 struct Walk<'a> {
     query: &'a Query<'a>,
     frontier: BTreeMap<String, Item>,
-    keys: Vec<(String, Option<Object>)>,
-    breadth: usize,
+    keys: Vec<(String, Option<Box<Object>>)>,
+    /// How many items the last request has asked about, and how many names those gave. A request about the base folder tells nothing of those in it.
+    last_yield: (usize, usize),
 }
 
 pub async fn walk(caller: &Caller, query: &Query<'_>) -> S3Result<Page> {
@@ -102,7 +103,7 @@ impl Query<'_> {
 
 impl<'a> Walk<'a> {
     fn new(query: &'a Query<'a>) -> Self {
-        let mut walk = Self { query, frontier: BTreeMap::new(), keys: Vec::new(), breadth: BREADTH_FIRST };
+        let mut walk = Self { query, frontier: BTreeMap::new(), keys: Vec::new(), last_yield: (0, 0) };
         let base = query.base();
         if query.after.starts_with(query.prefix) && query.after.len() > base.len() {
             walk.resume(query.after);
@@ -149,7 +150,7 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn add_found(&mut self, key: String, object: Object) {
+    fn add_found(&mut self, key: String, object: Box<Object>) {
         match object.stat.kind {
             Kind::File => self.add(key, Item::Object(object)),
             Kind::Dir => self.add(key + "/", Item::Folder(Some(object))),
@@ -173,8 +174,11 @@ impl<'a> Walk<'a> {
         let wanted = self.query.most + 1 - self.keys.len();
         let ahead =
             self.frontier.iter().take(wanted.max(BREADTH_FIRST)).filter(|(key, item)| !self.is_settled(key, item));
-        let keys = Vec::from_iter(ahead.take(self.breadth).map(|(key, _)| key.clone()));
-        self.breadth = (self.breadth * 4).min(BREADTH_MAX);
+        let breadth = match self.last_yield {
+            (0, _) => BREADTH_FIRST,
+            (items, names) => (wanted * items / names.max(items) + 2).min(BREADTH_MAX),
+        };
+        let keys = Vec::from_iter(ahead.take(breadth).map(|(key, _)| key.clone()));
         let (mut asked, mut steps, mut limit) = (Vec::new(), Vec::new(), wanted + SPARE_NAMES);
         for (key, item) in keys.iter().filter_map(|key| self.frontier.remove_entry(key)) {
             let named = if let Item::Rest { folder, .. } = &item { folder } else { &key };
@@ -204,6 +208,10 @@ impl<'a> Walk<'a> {
     fn learn(&mut self, asked: Vec<(String, Item)>, results: Vec<StepResult>) -> S3Result<()> {
         let mut answers = results.into_iter().map(|result| result.and_then(|mut it| it.pop().ok_or_else(unexpected)));
         let mut next = || answers.next().unwrap_or_else(|| Err(unexpected()));
+        let (base, known_before) = (self.query.base(), self.frontier.len());
+        let is_of_base =
+            |(key, item): &(String, Item)| key == base || matches!(item, Item::Rest { folder, .. } if folder == base);
+        let items = if asked.iter().any(is_of_base) { 0 } else { asked.len() };
         for (key, item) in asked {
             match item {
                 Item::Object(_) => unreachable!("it is settled"),
@@ -221,6 +229,7 @@ impl<'a> Walk<'a> {
                 Item::Rest { folder, .. } => _ = self.add_names(&folder, next())?,
             }
         }
+        self.last_yield = (items, self.frontier.len() - known_before);
         self.take_settled();
         Ok(())
     }
@@ -241,7 +250,7 @@ impl<'a> Walk<'a> {
         }
         for entry in entries {
             let object = Object::listed(entry.stat.ok_or_else(unexpected).or_s3()?, entry.note);
-            self.add_found([folder, &entry.name].concat(), object);
+            self.add_found([folder, &entry.name].concat(), Box::new(object));
         }
         Ok(true)
     }
@@ -262,11 +271,86 @@ impl<'a> Walk<'a> {
 }
 
 /// `None` if it is gone, or is a link that leads nowhere, out of the bucket or round in a loop.
-fn object_of(stat: pactfs_types::Result<Answer>, note: pactfs_types::Result<Answer>) -> S3Result<Option<Object>> {
+fn object_of(stat: pactfs_types::Result<Answer>, note: pactfs_types::Result<Answer>) -> S3Result<Option<Box<Object>>> {
     let note = if let Ok(Answer::Note(note)) = note { Some(note) } else { None };
     match stat {
-        Ok(Answer::Stat(stat)) => Ok(Some(Object::listed(stat, note))),
-        Err(error) if !error.kind.ends_transaction() => Ok(None),
+        Ok(Answer::Stat(stat)) => Ok(Some(Box::new(Object::listed(stat, note)))),
+        Err(error) if is_absence(&error) || error.kind == ErrorKind::Denied || error.message.ends_with("loop") => {
+            Ok(None)
+        }
         other => Err(from_fs(other.err().unwrap_or_else(unexpected))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::op::{Entry, Stat};
+    use pactfs_types::{InodeId, Position, TxnId};
+
+    use super::*;
+
+    fn stat(kind: Kind) -> Stat {
+        let (at, (owner, group, coding)) = (Position(0), Default::default());
+        Stat {
+            inode: InodeId::ROOT,
+            kind,
+            size: 0,
+            mode: 0,
+            owner,
+            group,
+            copies: 3,
+            target: None,
+            mtime_ns: 0,
+            ctime_ns: 0,
+            atime_ns: 0,
+            links: 1,
+            changed: at,
+            changed_by: TxnId::default(),
+            changed_before_job: at,
+            rewritten: at,
+            edits: 0,
+            coding,
+        }
+    }
+
+    /// The requests and the names that a page costs, in a tree whose folders have so many names at each level.
+    fn cost(widths: &[usize], delimiter: &str) -> (usize, usize) {
+        let query = Query { bucket: "b", prefix: "", delimiter, after: "", most: 1000 };
+        let (mut walk, mut requests, mut names) = (Walk::new(&query), 0, 0);
+        let mut answer = |op: &Op| match op {
+            Op::List { path, after, limit, .. } => {
+                let depth = path.names().count();
+                let kind = if depth == widths.len() { Kind::File } else { Kind::Dir };
+                let all = (0..widths[depth - 1]).map(|nth| format!("{nth:05}"));
+                let mut rest = all.filter(|name| Some(name) > after.as_ref());
+                let entry = |name| Entry { name, kind, inode: InodeId::ROOT, stat: Some(stat(kind)), note: None };
+                let entries = Vec::from_iter(rest.by_ref().take(*limit as usize).map(entry));
+                names += entries.len();
+                Answer::Listing(Listing { entries, more: rest.next().is_some() })
+            }
+            Op::Stat { .. } => Answer::Stat(stat(Kind::Dir)),
+            _ => Answer::Note(Default::default()),
+        };
+        while !walk.is_done() {
+            let (asked, steps) = walk.plan();
+            walk.learn(asked, steps.iter().map(|step| Ok(step.iter().map(&mut answer).collect())).collect()).unwrap();
+            requests += 1;
+        }
+        assert_eq!(walk.keys.len(), 1001);
+        (requests, names)
+    }
+
+    #[test]
+    fn a_page_takes_few_requests_and_lists_few_names_in_vain() {
+        for (widths, delimiter, requests_max, names_max) in [
+            (&[5000][..], "", 1, 1017),
+            (&[5000, 10], "/", 1, 1017),
+            (&[100, 20], "", 3, 1200),
+            (&[100, 5000], "", 2, 1700),
+            (&[5000, 1], "", 4, 2100),
+        ] {
+            let (requests, names) = cost(widths, delimiter);
+            assert!(requests <= requests_max && names <= names_max, "{widths:?}: {requests} requests, {names} names");
+        }
     }
 }
