@@ -252,3 +252,4 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [grouping-files](grouping-files.md) | How do many small files share one map? |
 | [queues](queues.md) | How do priorities, preemption and GPUs fit the scheduler, and what do they cost it? |
 | [finishing-a-failed-night](finishing-a-failed-night.md) | Where do whole logs go, how are failed maps skipped, and what leads from a file to its task? |
+| [gateway](gateway.md) | How does a gateway act for users with no rights of its own, and how do objects fit files? |

@@ -3,8 +3,8 @@
     export PACTFS_PROGRAM=target/quick/pactfs
     scripts/isolated target/gateway/py/bin/python verify/gateway/beside_peers.py FOLDER
 
-It needs `minio`, `weed`, `wrk` and `curl` on the path, and 7 GB for FOLDER, which it makes. It prints each run's rate, and the CPU time
-that all processes of that system took for each request, which holds on a busy machine too.
+It needs `minio`, `weed`, `wrk` and `curl` on the path, and 7 GB for FOLDER, which it makes. It prints each run's rate, and
+the CPU time that all processes of that system took for each request, which holds on a busy machine too.
 """
 
 import hashlib

@@ -102,6 +102,8 @@ impl GatewayArgs {
             told = daemon::told_to_stop() => told,
             never = gateway.serve() => match never {},
             never = pactfs_allocator::keep_spares() => match never {},
+            // From the heap, each thread would keep its own reserve of parts.
+            never = pactfs_allocator::pool_buffers() => match never {},
             never = pactfs_allocator::return_unused_memory() => match never {},
         }
     }
