@@ -276,6 +276,8 @@ def test_a_counter_loses_no_update_while_nodes_die(cluster: Cluster, ada: User, 
                 cluster.command("start", node)
         finally:
             stop.set()
+        # Later tests' keys must not name the other gateway, which the new coordinator may have heard from first.
+        eventually(lambda: ada.share(f"/{bucket}").startswith(ada.endpoint))
     assert [thread.exception() for thread in adding] == [None] * 4
     marks = ada.read(bucket, "marks").decode().split()
     assert len(marks) == len(set(marks)) and set(confirmed) <= set(marks)
