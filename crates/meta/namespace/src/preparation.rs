@@ -33,7 +33,7 @@ use crate::transaction::{Merge, Transaction};
 const PREFETCHED_ROWS_MAX: usize = 256;
 /// No snapshot from before a file's commit has the file, so its first extents can be older than every snapshot. They then need
 /// not know their batch.
-const FIRST_VERSION: Position = Position(0);
+const BEFORE_ALL_SNAPSHOTS: Position = Position(0);
 
 impl Transaction {
     /// Does what it can of its commit, which will be given `blocks`. This lasts until its next step, and changes no outcome.
@@ -98,7 +98,7 @@ impl Transaction {
             let ((copies, coding), shape, mut fragments) = (self.storage_of(file), Shape::of(patch.size_over(0)), 0);
             for extent in patch.extents() {
                 self.check_is_stored(extent, &by_index)?;
-                let row = ExtentRow { extent, copies, version: FIRST_VERSION, coding };
+                let row = ExtentRow { extent, copies, version: BEFORE_ALL_SNAPSHOTS, coding };
                 references.count_live(file, row.block_use(), 1);
                 rows.push((ExtentRow::key(file, &shape, extent.end()), Some(row.encoded())));
                 fragments += u32::from(extent.is_fragment());
