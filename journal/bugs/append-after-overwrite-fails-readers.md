@@ -1,4 +1,4 @@
-# An append after another client's overwrite fails its mount's readers (open)
+# An append after another client's overwrite fails its mount's readers
 
 **Showed.** Seed 3 of the mount's model died as it read a mapping. Another client had overwritten part of the file, and the reader's own mount then appended. A script gets `ESTALE` from `read` in the same way.
 The guide allows that only if the append lands elsewhere than it was shown.
@@ -10,7 +10,8 @@ An independent test had a lock file's holder miss another mount's entry that way
 
 **Left to try.** Such a node could also be broken off once the file is longer than it.
 
-**Test.** `bugs/open/append-after-overwrite-fails-readers`. The model passes over this case, in `is_displaced`.
-`mount::appends::a_ledger_that_is_appended_to_after_anothers_overwrite_misses_no_entry_in_silence` guards against what was tried.
+**Fix.** Readers no longer share a node with appenders. See [the design](../live-inode.md).
+
+**Test.** `mount::followers::they_keep_their_version_if_another_client_overwrites_it_and_take_their_own_mounts_overwrite`.
 
 **Found by.** The mount's model, once it [excused less](../reviews/strict-checks.md).

@@ -19,6 +19,8 @@ An independent test lost the later stores of a mapping that way. So 0024173a spa
 
 The first two are worse than the bug, and 0.6.0 has neither. A fix must put the idle descriptors back on the committed version, pages and all, and not leave them on none.
 
+**Narrowed.** A node can now [move on](../live-inode.md) beneath its writers, so failed appends are also given up beside an idle writer in place, unless that may have mapped a page. Failed writes in place are still kept.
+
 **Test.** `mount::losses::appends_whose_close_has_failed_are_given_up_and_those_of_others_are_not`, and `bugs/open/failed-close-commits-beside-another-appender` for the rest.
 `anothers_failed_close_costs_a_mapping_nothing` and `anothers_failed_close_costs_an_idle_descriptor_nothing` guard against what was tried.
 

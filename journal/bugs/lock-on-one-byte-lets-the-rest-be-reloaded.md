@@ -13,6 +13,8 @@
 That guard could be kept across a lock on other bytes. It was weighed, and not built: the mount [cannot tell what has been read again](upgrade-refuses-a-program-that-read-again.md), so it would refuse a program that marks its file and takes turns.
 That program is right on a disk, while the script's loses the same update on a disk, since the command takes no lock.
 
+**Widened on purpose.** The guard for a lock that is made exclusive [has gone](../live-inode.md). Such a program loses the same write on a local disk.
+
 **Test.** `mount::under_locks::a_converted_lock_lets_nothing_be_undone_that_was_written_beneath_it`, and `bugs/open/lock-on-one-byte-lets-the-rest-be-reloaded` for the rest.
 
 **Found by.** Reading, while [SQLite's lost row](sqlite-overwrites-a-transactions-row.md) was fixed.

@@ -1,4 +1,4 @@
-# A late mapping of pages that were read loses its stores in silence (open)
+# A late mapping of pages that were read loses its stores in silence
 
 **Showed.** A program opened a file, and another mount wrote it. The first then read it, mapped it and stored, and exited 0.
 
@@ -8,7 +8,7 @@
 
 **Cost.** Such a descriptor fetches its pages again after each `fstat`.
 
-**Why the rest is open.** If the size is known already, no request comes between the read and the store. The read must succeed, since an open file keeps its version, and the lease must have gone, since an idle holder gives way. These ways were weighed, and none was built:
+**Why the rest stayed open.** If the size is known already, no request comes between the read and the store. The read must succeed, since an open file keeps its version, and the lease must have gone, since an idle holder gives way. These ways were weighed, and none was built:
 
 | option | why not |
 |---|---|
@@ -17,6 +17,8 @@
 
 **Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms. And [a signal at `munmap`](../merged-stores.md#a-signal-at-munmap), which killed sound programs, and missed Python's and those that exit with their mapping.
 
-**Test.** `mount::late_mappings::one_of_a_changed_file_gets_sigbus_though_it_is_read_only_or_follows_a_read`, and `bugs/open/mapping-after-a-read-loses-its-stores` for the rest.
+**Fix.** A node that can be written in place has pages only under the lease, so the `read` takes the lease and moves the node on. See [the design](../live-inode.md).
+
+**Test.** `mount::late_mappings::one_of_a_changed_file_shows_the_newest_version_and_takes_stores_however_it_is_made`.
 
 **Found by.** An independent test of [the fixes to the mount](../mount-rules.md).

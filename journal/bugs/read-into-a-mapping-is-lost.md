@@ -50,6 +50,8 @@ The mount could always look at every read's buffer, but that takes over half the
 A third was built and not kept: to hold back the drop for a recall until this mount's reads had been answered. With a mount that could not trace the reader, six copies of 16 MiB lost 2,297 pages, against 2,392 without it.
 As far as we can tell, most are pinned by a read that is still waiting for its other pages, and of which the mount has yet to hear.
 
+**Widened.** A mapping's pages are now also dropped when [another client wants the file's lease](../live-inode.md).
+
 **Test.** The eight `mount::outdated_pages::what_is_read_into_a_mapping_outlasts_...`, whose programs lost bytes before their fixes. All check what the cluster holds. `bugs/open/read-into-a-mapping-is-lost` shows what is left.
 It first opened the file, then mapped it again, and now also takes the right to trace from its mount. It tries `readv` too, on a mount that keeps that right.
 

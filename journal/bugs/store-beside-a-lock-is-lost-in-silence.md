@@ -10,6 +10,8 @@
 
 **Also tried and undone.** [Merging such stores](../merged-stores.md) with the newest version, in two forms. And [a signal at `munmap`](../merged-stores.md#a-signal-at-munmap), which killed sound programs, and missed Python's and those that exit with their mapping.
 
+**Narrowed.** A mapping's touch now [takes the lease](../live-inode.md). What is left is a page that was touched while another mount had both the lease and a lock, and the mappings of descriptors that have locked before or have `O_APPEND`.
+
 **Test.** `bugs/open/store-beside-a-lock-is-lost-in-silence`.
 
 **Found by.** Reading, while its neighbour was fixed.

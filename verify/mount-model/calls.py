@@ -56,7 +56,6 @@ class Caller:
         self.dice, self.log, self.ask_root = random.Random(seed), log, ask_root
         self.files: dict[int, File] = {}
         self.handles: list[Handle] = []
-        self.touched: set[File] = set()
         self.counts: Counter[str] = Counter()
         for top in (MODEL, MOUNTS[0]):
             os.mkdir(f"{top}/top")
@@ -75,7 +74,6 @@ class Caller:
         step = self.dice.choices(list(weights), list(weights.values()))[0]
         self.counts[step.__name__] += 1
         step()
-        self.let_leases_go()
 
     def finish(self) -> None:
         for handle in list(self.handles):
@@ -141,10 +139,8 @@ class Caller:
         file = self.files[inode]
         self.say(f"  descriptor {found} is of file {inode}")
         handle = Handle(mount, found, flags, file, {file.content()})
-        file.handles.append(handle)
-        file.sharing.setdefault(mount, []).append(handle)
+        file.note_open(handle)
         self.handles.append(handle)
-        self.touched.add(file)
         if flags & os.O_TRUNC and isinstance(old, bytes) and old:
             file.note_edit(handle, old)
         return handle
@@ -158,29 +154,24 @@ class Caller:
             del self.files[os.fstat(handle.file.descriptor).st_ino]
             os.close(handle.file.descriptor)
 
-    def let_leases_go(self) -> None:
-        """A writer on the other mount would wait 10 s for a lease that is kept for an idle descriptor. An unlock ends that."""
-        for handle in self.handles:
-            if handle.file in self.touched and handle.writes and not handle.appends and not handle.is_outdated:
-                self.take_lock(handle, True, fcntl.F_WRLCK)
-                lock(handle.descriptor, True, fcntl.F_UNLCK)
-        self.touched.clear()
-
     def edit(self, handle: Handle) -> bool:
         """False if the handle's version is outdated and its write was refused for that."""
         file, old = handle.file, handle.file.content()
-        self.touched.add(file)
-        may_map = handle.reads and not handle.is_outdated
-        what, edit = edits.append(self.dice) if handle.appends else edits.in_place(self.dice, len(old), may_map)
-        if handle.is_outdated and not handle.appends:
+        may_be_refused = handle.is_outdated and handle.is_locker and not handle.appends
+        what, edit = edits.append(self.dice) if handle.appends else edits.in_place(self.dice, len(old), handle.reads)
+        if may_be_refused:
             what, edit = "write 0+1", lambda it: os.pwrite(it, b"!", 0)
         self.say(f"{what} through {handle.descriptor}")
         found = outcome(lambda: edit(handle.descriptor))
         if handle.is_outdated and not handle.appends:
-            if found == "ESTALE":
+            # A write at the end that its descriptor last saw is taken for an append, which must overwrite nothing.
+            ends = [f"write {len(it)}+" for it in handle.may_show if len(it) < len(old)]
+            if found == "ESTALE" and (may_be_refused or what.startswith(tuple(ends))):
                 self.counts["refused as stale"] += 1
                 return False
-            file.note_lock(handle)
+            self.counts["moved on"] += 1
+            if not what.startswith("fallocate 0x1 "):
+                file.note_move(handle)
         require_equal(what, found, outcome(lambda: edit(file.descriptor)))
         # An allocation within the file changes nothing.
         if not what.startswith(("fallocate 0x0 ", "fallocate 0x1 ")) or file.content() != old:
@@ -240,7 +231,8 @@ class Caller:
         self.say(f"{how} through {handle.descriptor}")
         if how == "uncached":
             os.posix_fadvise(handle.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-        if how == "lock" and self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK):
+        if how == "lock":
+            self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK)
             lock(handle.descriptor, is_flock, fcntl.F_UNLCK)
         if handle.may_break_off and handle.has_broken_off():
             self.counts["broken off"] += 1
@@ -250,18 +242,11 @@ class Caller:
         else:
             handle.check(read_all(handle.descriptor))
 
-    def take_lock(self, handle: Handle, is_flock: bool, kind: int) -> bool:
-        """False if a reader holds it back."""
+    def take_lock(self, handle: Handle, is_flock: bool, kind: int) -> None:
         file = handle.file
         covered = file.covered_by(handle, is_flock)
-        waits = not file.may_hold_back(handle)
-        found = outcome(lambda: lock(handle.descriptor, is_flock, kind, waits=waits))
-        # A descriptor's first `flock` is also refused if it would not wait, and the file's size has changed since it was opened.
-        if not waits and found == "EAGAIN" and (found := outcome(lambda: lock(handle.descriptor, is_flock, kind))) == "EAGAIN":
-            self.counts["held back"] += 1
-            return False
-        require_equal("a lock that nobody has", found, None)
-        file.note_lock(handle)
+        require_equal("a lock that nobody has", outcome(lambda: lock(handle.descriptor, is_flock, kind, waits=True)), None)
+        file.note_move(handle)
         for other in covered if not file.is_removed() else ():
             other.may_show = {file.content()}
         rivals = [it for it in file.handles if it is not handle and it.writes]
@@ -269,15 +254,14 @@ class Caller:
             file.covered_by(rival := self.dice.choice(rivals), is_flock)
             found = outcome(lambda: lock(rival.descriptor, is_flock, fcntl.F_WRLCK))
             require_equal(f"a second lock, through {rival.descriptor}", found, "EAGAIN")
-        return True
 
     def write_open(self) -> None:
         if not (writers := [it for it in self.handles if it.writes and not it.file.is_removed()]):
             return
         handle, is_flock, is_locked = self.dice.choice(writers), self.dice.random() < 0.5, self.dice.random() < 0.6
         self.say(f"{'lock and write' if is_locked else 'write and fsync'} through {handle.descriptor}")
-        if is_locked and not self.take_lock(handle, is_flock, fcntl.F_WRLCK):
-            return
+        if is_locked:
+            self.take_lock(handle, is_flock, fcntl.F_WRLCK)
         has_written = self.edit_some(handle)
         if not is_locked and has_written:
             require_equal("fsync", outcome(lambda: os.fsync(handle.descriptor)), None)

@@ -71,23 +71,28 @@ class File:
         sharing = sharing if writer in sharing else [writer]
         for handle in self.handles:
             is_local = handle.mount == writer.mount
-            handle.has_missed_rival |= not is_local
-            # These two pass over `own-overwrite-then-append-fails-readers`.
-            handle.has_missed_own |= is_local and handle.has_missed_rival and not writer.appends and not writer.has_missed_rival
-            handle.may_break_off |= is_local and handle.has_missed_own and writer.appends and writer.has_missed_own
+            handle.owes_a_move |= is_local and not handle.writes and (not writer.appends or not new.startswith(old))
             if writer.appends and writer.is_outdated:
-                if is_local and handle.reads:
-                    # Only another length displaces it. Compare those once `append-after-overwrite-fails-readers` is fixed.
-                    is_displaced = any(it != old for it in handle.may_show & writer.may_show)
-                    handle.may_break_off |= handle.is_outdated and writer.has_missed_rival and is_displaced
+                if is_local and handle.reads and handle.has_met_writer_in_place and not handle.is_live:
+                    handle.may_break_off = True
                     handle.allow_appended(new[len(old) :])
             elif handle in sharing:
                 handle.may_show = {new}
                 continue
-            if (is_local and old in handle.may_show) or any(map(new.startswith, handle.may_show)):
+            is_beside_live = any(it.is_live and it.mount == handle.mount for it in self.handles)
+            if is_local or is_beside_live or handle.owes_a_move or any(map(new.startswith, handle.may_show)):
                 handle.may_show.add(new)
             handle.is_outdated = True
         self.sharing = {} if writer.is_outdated else {writer.mount: sharing}
+
+    def note_open(self, opener: "Handle") -> None:
+        self.handles.append(opener)
+        self.sharing.setdefault(opener.mount, []).append(opener)
+        local = [it for it in self.handles if it.mount == opener.mount]
+        for handle in local:
+            handle.has_met_writer_in_place |= any(it.writes and not it.appends for it in local)
+            if opener.writes:
+                handle.may_show.add(self.content())
 
     def covered_by(self, locker: "Handle", is_flock: bool) -> list["Handle"]:
         """They are lockers from now on. One process has all the handles, so an `fcntl` lock covers every reader of its mount."""
@@ -96,22 +101,16 @@ class File:
             handle.is_locker = True
         return covered
 
-    def may_hold_back(self, locker: "Handle") -> bool:
-        return locker.is_outdated and any(it.mount == locker.mount and it.is_outdated and it.holds for it in self.handles)
-
-    def note_lock(self, locker: "Handle") -> None:
-        if not locker.is_outdated or self.is_removed():
+    def note_move(self, mover: "Handle") -> None:
+        """A lock or a write has brought it up to date, with those of its mount that share its pages."""
+        if not mover.is_outdated or self.is_removed():
             return
         for handle in self.handles:
-            # A lock moves those who share its version, but changes no byte of one who holds that.
-            if handle.mount == locker.mount and handle.is_outdated:
-                if not handle.holds or any(map(self.content().startswith, handle.may_show)):
-                    handle.may_show.add(self.content())
-            elif handle.mount == locker.mount:
+            if handle.mount == mover.mount:
+                handle.may_show.add(self.content())
                 handle.is_outdated = True
-        locker.may_show, locker.is_outdated, locker.may_break_off = {self.content()}, False, False
-        locker.has_missed_own = False
-        self.sharing.pop(locker.mount, None)
+        mover.may_show, mover.is_outdated, mover.may_break_off = {self.content()}, False, False
+        self.sharing.pop(mover.mount, None)
 
 
 @dataclass(eq=False)
@@ -123,19 +122,20 @@ class Handle:
     flags: int
     file: File
     may_show: set[bytes]
-    # Whether it may have been left with a version of its own. If so a write in place may be refused.
+    # Whether it may have been left with a version of its own. If so a locker's write in place may be refused.
     is_outdated: bool = False
     is_locker: bool = False
-    # Whether the other mount has changed the file since it was opened.
-    has_missed_rival: bool = False
-    # Whether its own mount has then changed it in place, through a descriptor that was opened after that.
-    has_missed_own: bool = False
+    # Whether its mount has had the file open for writing in place. Only then may a reader share an appender's pages.
+    has_met_writer_in_place: bool = False
+    # Whether its own mount has rewritten the file since it was last read. It may then go straight to the newest version.
+    owes_a_move: bool = False
     # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
     may_break_off: bool = False
 
     @property
-    def holds(self) -> bool:
-        return self.reads and not self.is_locker
+    def is_live(self) -> bool:
+        """If so it always has the newest version."""
+        return self.writes and not self.appends and not self.is_locker
 
     @property
     def appends(self) -> bool:
@@ -167,8 +167,11 @@ class Handle:
         return False
 
     def check(self, found: bytes) -> None:
+        if self.is_live and not self.file.is_removed():
+            self.may_show = {self.file.content()}
         if found not in self.may_show:
             nearest = max(self.may_show, key=lambda it: len(os.path.commonprefix([it, found])))
             require_equal(f"descriptor {self.descriptor} shows none of its {len(self.may_show)} versions", found, nearest)
+        self.owes_a_move = False
         # It may grow, and never goes back.
         self.may_show = {it for it in self.may_show if it == found or not found.startswith(it) or it == self.file.content()}

@@ -145,10 +145,7 @@ class Race:
         self._repeat(contend)
 
     def paint_beside(self):
-        """A mapping stays in use while either mount writes elsewhere in its pages. They take turns.
-
-        Once the other mount has written, the mapping is of an old version. Its store may be refused, but undoes nothing.
-        """
+        """A mapping stays in use while either mount writes elsewhere in its pages. They take turns, and no store is refused."""
         draw, size = self._draw, 3 * 4096 + 100
         expected = bytearray(size)
 
@@ -163,9 +160,8 @@ class Race:
                 expected[start : start + 8] = data
             start, data = stroke(0)
             _store(pages, start, data)
-            with self._unless_stale() if side == self.far else contextlib.nullcontext():
-                pages.flush()
-                expected[start : start + 8] = data
+            pages.flush()
+            expected[start : start + 8] = data
             self._compare(expected)
 
         def keep_mapped():
@@ -255,13 +251,13 @@ class Race:
             self.seen[0]["total"] = int(self._text("counter"))
 
     def lock_beside_reader(self) -> None:
-        """A reader takes no lock, and is halfway through a version that the other mount rewrites. Its neighbour locks."""
+        """A reader takes no lock, and is halfway through a version that the other mount rewrites. Its neighbour locks a later one."""
         number = 0
 
         def read_slowly(reader: int, head: bytes) -> None:
             try:
                 time.sleep(self._draw.choice([0.02, 0.1, 1]))
-                self._note_edition("a reader that took no lock", number - 1, head + read_on(reader, len(head)))
+                self._note_edition("a reader that took no lock", number - 2, head + read_on(reader, len(head)))
             finally:
                 os.close(reader)
 
@@ -271,9 +267,10 @@ class Race:
 
         def contend() -> None:
             nonlocal number
+            reader = os.open("file", os.O_RDONLY, dir_fd=self.near)
+            head = read_on(reader, length=100)
+            self._rewrite_under_lock(number := number + 1, _take_flock)
             with opened("file", os.O_RDWR, self.near) as locker:
-                reader = os.open("file", os.O_RDONLY, dir_fd=self.near)
-                head = read_on(reader, length=100)
                 self._rewrite_under_lock(number := number + 1, _take_flock)
                 self._at_once(None, lambda: read_slowly(reader, head), lambda: lock(locker))
 

@@ -81,6 +81,7 @@ impl Tree {
         };
         match newest {
             Ok(stat) => {
+                self.catch_up_for_stat(node, &stat).await;
                 if let Some(following) = self.learn_and_follow(node, &stat, asked_at) {
                     _ = tokio::time::timeout(DOOR_TIME_MAX, following).await;
                 }
@@ -186,15 +187,18 @@ impl Tree {
         if size > 0 || is_newest {
             return Ok(size == 0);
         }
-        self.succeed_other_versions(&file.node, None).await?;
+        self.succeed_other_nodes(&file.node, None, |state| state.is_secured).await?;
         let answers = file.grip.tenant.files.run(vec![stat_op(&file.grip.path)]).await;
         Ok(last_stat(answers.map_err(FuseError::of_known_file)?)?.size == 0)
     }
 
     /// For `truncate`, which commits at once.
     pub async fn truncate_by_path(self: &Arc<Self>, tenant: &Arc<Tenant>, node: &Arc<Node>, size: u64) -> Result<()> {
+        if node.state.lock().stat.kind != Kind::File {
+            return Err(FuseError(Errno::EACCES));
+        }
         let opening = Opening { access: OpenAccess { read: false, write: true }, appends: true, process: None };
-        let file = self.open_and_secure(tenant, node, opening, None).await?;
+        let file = self.attach(tenant, node, opening, None, false).await?;
         let truncated = self.truncate(&file, size, true).await;
         self.detach(file.handle)?;
         self.release(&file).await;
@@ -216,7 +220,10 @@ impl Tree {
         if how.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             self.edit(file, Edit::Punch(offset..end)).await?;
         }
-        if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > file.node.state.lock().stat.size {
+        // Another client may have made it shorter.
+        let may_extend =
+            Some(file.node.state.lock()).is_some_and(|it| end > it.stat.size || (it.is_live() && !it.is_secured));
+        if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && may_extend {
             self.edit(file, Edit::Extend(end)).await?;
         }
         Ok(())

@@ -9,7 +9,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fuser::Errno;
 use pactfs_types::coordinator::Outcome;
 use pactfs_types::op::{AttributeChange, Op, Stat};
 use pactfs_types::open_files::FileVersion;
@@ -27,7 +26,6 @@ use crate::tree::{Tree, describe};
 
 /// After a conflict, or the end of a session.
 const RESENDS_MAX: u32 = 8;
-const SIBLING_LOOK_GAP: Duration = Duration::from_millis(5);
 /// How much older than a change its time may be. On a disk it is as much, since Linux takes it from its last tick.
 const TIME_LAG_MAX: Duration = Duration::from_millis(10);
 
@@ -52,16 +50,8 @@ impl Tree {
         while next()?.is_some() {
             self.commit_journal(node).await?;
             self.break_off_if_unsound(node).await;
-            let turn = node.shared.turn.lock().await;
+            let _turn = node.shared.turn.lock().await;
             let Some(layer) = next()? else { break };
-            if self.must_wait_for_sibling(node) {
-                drop(turn);
-                if began.elapsed() >= self.timeout {
-                    return Err(self.set_back(node, FuseError(Errno::EBUSY)));
-                }
-                tokio::time::sleep(SIBLING_LOOK_GAP).await;
-                continue;
-            }
             if !node.state.lock().is_about_to_break_off() {
                 self.commit_layer(node, &layer).await?;
             }
@@ -71,35 +61,6 @@ impl Tree {
         }
         self.look_again_if_due(node);
         Ok(())
-    }
-
-    /// Our own lease does not hold back an older node's appends, which would cost a newer one its writes in place.
-    ///
-    /// An older node's stores keep the lease from being given up. So they wait only for a sibling that has something to lose,
-    /// which one of another version has not, since they will be refused.
-    fn must_wait_for_sibling(&self, node: &Node) -> bool {
-        let (is_older, has_stores, are_stores_next, version) = {
-            let state = node.state.lock();
-            let is_older = state.is_retired && !state.is_secured && !state.is_private;
-            let are_stores_next = state.sealed.front().is_some_and(|layer| !layer.only_appends);
-            (is_older, state.has_writes_in_place(), are_stores_next, Some(state.version).filter(|_| !state.is_diverged))
-        };
-        let stays_secured = |other: &Arc<Node>| {
-            let state = &mut *other.state.lock();
-            if Some(state.version) != version {
-                return state.is_secured && !are_stores_next;
-            }
-            state.is_secured &= !has_stores || state.is_dirty();
-            state.is_secured
-        };
-        let must_wait = is_older
-            && !self.is_transaction
-            && self.versions_of(node).iter().filter(|other| other.number != node.number).any(stays_secured);
-        if must_wait {
-            node.shared.tenure.lock().iter_mut().for_each(|tenure| tenure.is_recalled = true);
-            self.lease_news.notify_one();
-        }
-        must_wait
     }
 
     async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
@@ -285,23 +246,18 @@ impl Tree {
         times
     }
 
-    /// Call this, with the file's turn, before the node takes the version that `txn` has made.
-    pub fn note_own_successor(&self, node: &Node, txn: Option<TxnId>) {
-        let replaced = Some(node.state.lock()).filter(|state| !state.is_diverged).map(|state| state.version);
-        for (other, by) in self.versions_of(node).iter().filter_map(|other| Some((other, txn?))) {
-            let state = &mut *other.state.lock();
-            if Some(state.own_successor) == replaced {
-                state.own_successor.by = by;
-            }
-        }
-    }
-
     /// Readers get a new base with the layer in it, or else keep the layer.
     async fn note_committed(&self, node: &Node, layer: &Layer, txn: Option<TxnId>) -> Result<()> {
         if layer.empties() {
             self.losses.forget(node.inode);
         }
-        self.note_own_successor(node, txn);
+        if !layer.only_appends {
+            self.tell_followers_of_rewrite(node);
+        }
+        // The stores of a mapping that is kept by locks come without the lease.
+        for other in self.versions_of(node).iter().filter(|other| other.number != node.number) {
+            other.state.lock().is_secured = false;
+        }
         let reader = {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());

@@ -123,7 +123,6 @@ impl Tree {
         if empties {
             self.losses.forget(node.inode);
         }
-        self.note_own_successor(node, txn);
         let state = &mut *node.state.lock();
         state.note_committed(layer.size, txn, self.tick());
         state.note_written(
@@ -131,6 +130,7 @@ impl Tree {
             layer.times.mtime_ns.filter(|_| self.is_transaction).unwrap_or(state.stat.mtime_ns),
             false,
         );
+        state.told_size = state.told_size.map(|told| told.max(offset + bytes));
         (state.base, state.spill, state.open, state.sealed) = Default::default();
         Ok(bytes)
     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::*;
 use futures::FutureExt;
-use nix::libc::O_APPEND;
+use nix::libc::{O_APPEND, O_DIRECT};
 use pactfs_types::open_files::LockKind;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -153,19 +153,22 @@ impl Filesystem for Dispatch {
 
     fn read(
         &self,
-        request: &Request,
-        _: INodeNo,
+        _: &Request,
+        ino: INodeNo,
         handle: FileHandle,
         offset: u64,
         size: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (tree, file, thread) = (self.tree.clone(), self.tree.file(handle), request.pid());
+        let (tree, file, range) = (self.tree.clone(), self.tree.file(handle), offset..offset + u64::from(size));
+        if handle == DOOR_HANDLE {
+            _ = tree.node(ino).map(|node| node.state.lock().pages.note_missing(range));
+            return reply.error(Errno::EAGAIN);
+        }
         self.serve(async move {
             yield_before_copying(size as usize).await;
-            let range = offset..offset + u64::from(size);
             let read = async {
                 match file {
                     Err(_) if is_past(handle.0) => {
@@ -173,7 +176,7 @@ impl Filesystem for Dispatch {
                     }
                     file => {
                         let file = file?;
-                        tree.secure_if_mapped(&file, thread).await?;
+                        tree.await_right_to_read(&file, range.clone(), flags.0 & O_DIRECT != 0).await?;
                         tree.read(&file, range).await
                     }
                 }
@@ -198,11 +201,17 @@ impl Filesystem for Dispatch {
         reply: ReplyWrite,
     ) {
         let (tree, bytes, thread) = (self.tree.clone(), data.len() as u32, request.pid());
-        if handle == DOOR_HANDLE {
+        // What the door writes to a removed file is an append that it repeats for that node's readers.
+        let reader = (handle == DOOR_HANDLE).then(|| {
+            let node = tree.node(ino).ok()?;
+            let state = node.state.lock();
+            state.files.first().filter(|_| state.is_private && state.shifting_to.is_none()).map(|it| it.handle)
+        });
+        if reader == Some(None) {
             let is_moving = tree.node(ino).is_ok_and(|node| node.state.lock().shift_size(offset + u64::from(bytes)));
             return if is_moving { reply.written(bytes) } else { reply.error(Errno::ESTALE) };
         }
-        let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));
+        let (file, data) = (tree.file(reader.flatten().unwrap_or(handle)), Bytes::copy_from_slice(data));
         file.iter().for_each(|file| tree.log_copies.add(file.node.inode, &data));
         let edit = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             true => Edit::WriteBack { offset, data },
@@ -282,7 +291,7 @@ impl Filesystem for Dispatch {
         open(ino: INodeNo, flags: OpenFlags, _: bool) [] (&call, ino, flags)
             -> ReplyOpen, (handle, how) => reply.opened(handle, how);
         flush(_: INodeNo, handle: FileHandle, owner: LockOwner) [] (&call, handle, owner) -> ReplyEmpty, () => reply.ok();
-        fsync(ino: INodeNo, handle: FileHandle, _: bool) [] (ino, handle) -> ReplyEmpty, () => reply.ok();
+        fsync(ino: INodeNo, handle: FileHandle, _: bool) [] (&call, ino, handle) -> ReplyEmpty, () => reply.ok();
         fallocate(_: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags)
             [] (handle, offset, length, how) -> ReplyEmpty, () => reply.ok();
         copy_file_range(_: INodeNo, source: FileHandle, start: u64, _: INodeNo, target: FileHandle, offset: u64,

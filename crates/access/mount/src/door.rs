@@ -9,14 +9,14 @@
 //! Most visits take the kernel's lock on the file. So a request may wait for one only if the kernel sends it without that
 //! lock or a folder's, as it does `OPEN`, `FLUSH`, `RELEASE` and `SETLK`. Nobody may wait while holding a file's turn.
 
-use std::cmp;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -27,8 +27,9 @@ use nix::sys::signal::SigSet;
 use pactfs_types::InodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{Advice, AtFlags, CWD, StatxFlags, fadvise, statx};
 use rustix::io::{ReadWriteFlags, pwritev2};
+use tokio::sync::oneshot;
 
 use crate::nodes::{Node, usual_number};
 use crate::processes::{Descriptor, KernelFile, mount_point, with_heirs};
@@ -45,21 +46,44 @@ pub enum Errand {
     Collect,
     /// Writes `rest` at the old `end`, and then the `last` byte of the new `size` if that lies further on. We discard both.
     ///
-    /// A file must grow only so. Given a new size in any answer, the kernel clears or drops pages that a reader may be about to
+    /// A file that has pages must grow only so. Given a new size in any answer, the kernel clears or drops pages that a reader may be about to
     /// copy up to a later size.
-    Move { end: u64, rest: Bytes, size: u64, last: u8, drops_pages: bool },
+    Grow { end: u64, rest: Bytes, size: u64, last: u8 },
     /// Only has it drop its pages. That takes their locks, but not the file's.
     Purge,
-    /// Fails as too large if the size that the kernel knows is above this. It takes no lock.
-    CheckSize(u64),
+    /// Has it send a `READ` for each page in these ranges that it lacks, which we fail. It waits for nothing.
+    ReadAhead(Vec<Range<u64>>),
+    /// Has it ask for the size, and gives the one that it then knows. It does not take the file's lock.
+    AskSize(Arc<AtomicU64>),
 }
+
+/// While it lasts we have the kernel's lock on a node, so no `write` or truncation is under way. All that was stored before has
+/// been written back. The kernel keeps that lock until it has the answer to an `FSYNC`, so this is a `Collect` that we leave unanswered.
+pub struct Held(#[expect(dead_code, reason = "dropping it gives the answer")] oneshot::Sender<()>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Visitor {
+    /// With its number in `holds`.
+    Holds(u64),
     KeepsPages,
     DropsPages,
     /// It asks for a descriptor's stat, so that we learn which node that has.
     Probes(Option<INodeNo>),
+}
+
+/// The node that a visit is for, and the processes that have it open.
+struct Goal {
+    node: INodeNo,
+    inode: InodeId,
+    openers: Vec<u32>,
+    claim: Arc<()>,
+}
+
+impl Goal {
+    fn of(node: &Node) -> Self {
+        let openers = node.state.lock().files.iter().filter_map(|file| file.process).collect();
+        Self { node: node.number, inode: node.inode, openers, claim: node.claim.clone() }
+    }
 }
 
 #[derive(Clone)]
@@ -73,6 +97,8 @@ pub struct Door {
     is_introduced: Arc<AtomicBool>,
     /// By thread.
     visitors: Arc<Mutex<FxHashMap<u32, Visitor>>>,
+    /// Those who wait for a [`Held`].
+    holds: Arc<Mutex<FxHashMap<u64, oneshot::Sender<Held>>>>,
 }
 
 impl Door {
@@ -80,6 +106,7 @@ impl Door {
         let name = format!(".pactfs-door-{:032x}", rand::random::<u128>());
         Self {
             device: Arc::default(),
+            holds: Arc::default(),
             mounted_on,
             top: None,
             name,
@@ -95,8 +122,9 @@ impl Door {
     /// Has the kernel look the hidden folder up, before a request that has locked the top folder comes to need it.
     pub fn introduce(&self) {
         if !self.is_introduced.swap(true, Ordering::Relaxed) {
+            let nowhere = Goal { node: INodeNo(0), inode: InodeId::ROOT, openers: Vec::new(), claim: Arc::default() };
             let door = self.clone();
-            tokio::spawn(async move { door.enter(INodeNo(0), InodeId::ROOT, Vec::new(), Errand::Purge).await });
+            tokio::spawn(async move { door.enter(nowhere, Errand::Purge, None).await });
         }
     }
 
@@ -135,8 +163,31 @@ impl Door {
     }
 
     pub async fn visit(&self, node: &Node, errand: Errand) -> io::Result<()> {
-        let openers = Vec::from_iter(node.state.lock().files.iter().filter_map(|file| file.process));
-        self.enter(node.number, node.inode, openers, errand).await
+        self.enter(Goal::of(node), errand, None).await
+    }
+
+    /// Takes the kernel's lock on a node, if that comes free in `time`. It may be dropped at any time.
+    pub async fn hold(&self, node: &Node, time: Duration) -> io::Result<Held> {
+        let (door, number, (sender, held)) = (self.clone(), rand::random(), oneshot::channel());
+        let goal = Goal::of(node);
+        self.holds.lock().insert(number, sender);
+        let visit = tokio::spawn(async move {
+            let visited = door.enter(goal, Errand::Collect, Some(number)).await;
+            door.holds.lock().remove(&number);
+            visited
+        });
+        match tokio::time::timeout(time, held).await? {
+            Ok(held) => Ok(held),
+            Err(_) => visit.await?.and(Err(io::Error::other("the kernel has sent no FSYNC"))),
+        }
+    }
+
+    /// For a visitor's `FSYNC`. Resolves when that may be answered.
+    pub async fn await_release(&self, thread: u32) {
+        let Some(Visitor::Holds(number)) = self.visitors.lock().get(&thread).copied() else { return };
+        let (waiter, (held, released)) = (self.holds.lock().remove(&number), oneshot::channel());
+        _ = waiter.map(|waiter| waiter.send(Held(held)).is_ok());
+        _ = released.await;
     }
 
     /// A process's descriptors of a file, with their nodes.
@@ -144,14 +195,14 @@ impl Door {
         self.on_own_thread(move |door, thread| Ok(door.probe(thread, process, inode))).await
     }
 
-    async fn enter(&self, node: INodeNo, inode: InodeId, openers: Vec<u32>, errand: Errand) -> io::Result<()> {
-        let drops_pages = matches!(errand, Errand::Move { drops_pages: true, .. } | Errand::Purge);
-        let writes = matches!(errand, Errand::Move { .. });
+    async fn enter(&self, goal: Goal, errand: Errand, hold: Option<u64>) -> io::Result<()> {
+        let Goal { node, inode, openers, claim } = goal;
+        let visitor = if matches!(errand, Errand::Purge) { Visitor::DropsPages } else { Visitor::KeepsPages };
+        let (visitor, writes) = (hold.map_or(visitor, Visitor::Holds), matches!(errand, Errand::Grow { .. }));
         let visit = move |door: &Self, thread| {
+            let _claim = claim;
             let open = |path: &Path| {
-                door.visitors
-                    .lock()
-                    .insert(thread, if drops_pages { Visitor::DropsPages } else { Visitor::KeepsPages });
+                door.visitors.lock().insert(thread, visitor);
                 File::options().read(!writes).write(writes).open(path)
             };
             let open_below = |top: &Path| open(&top.join(&door.name).join(node.0.to_string()));
@@ -214,22 +265,23 @@ impl Door {
 fn run(file: &File, errand: Errand) -> io::Result<()> {
     match errand {
         Errand::Collect => file.sync_data(),
-        Errand::Move { end, rest, size, last, .. } => {
+        Errand::Grow { end, rest, size, last } => {
             // The kernel copies a write into its pages before it asks us. If a program's append has come first, this must land
             // beyond the end, where we refuse it and no reader looks, and not on that program's bytes.
             if !rest.is_empty() && pwritev2(file, &[IoSlice::new(&rest)], end, ReadWriteFlags::APPEND)? < rest.len() {
                 return Err(io::ErrorKind::WriteZero.into());
             }
-            match size.cmp(&(end + rest.len() as u64)) {
-                cmp::Ordering::Less => file.set_len(size),
-                cmp::Ordering::Equal => Ok(()),
-                cmp::Ordering::Greater => file.write_all_at(&[last], size - 1),
-            }
+            if size > end + rest.len() as u64 { file.write_all_at(&[last], size - 1) } else { Ok(()) }
         }
+        Errand::ReadAhead(ranges) => Ok(ranges
+            .iter()
+            .try_for_each(|it| fadvise(file, it.start, (it.end - it.start).try_into().ok(), Advice::WillNeed))?),
         Errand::Purge => Ok(()),
-        Errand::CheckSize(most) => {
+        Errand::AskSize(size) => {
+            statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)?;
             let known = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;
-            if known > most { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(()) }
+            size.store(known, Ordering::SeqCst);
+            Ok(())
         }
     }
 }

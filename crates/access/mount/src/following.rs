@@ -49,11 +49,21 @@ struct Look {
 impl State {
     fn is_free_to_follow(&self) -> bool {
         let only_appends = self.files.iter().all(|it| !it.access.write || (it.appends && !it.access.read));
-        only_appends && !self.has_layers() && self.shifting_to.is_none()
+        only_appends && self.is_at_rest()
+    }
+
+    fn is_at_rest(&self) -> bool {
+        !self.has_layers() && self.shifting_to.is_none() && !self.is_shedding && self.loss.is_none()
+    }
+
+    /// A lock lets it grow even if it could be written in place.
+    fn may_grow_to(&self, newest: &Stat, is_for_lock: bool) -> bool {
+        let is_free = self.is_free_to_follow() || (is_for_lock && self.is_at_rest());
+        is_free && newest.file_version() != self.version && self.is_continued_by(newest)
     }
 
     fn may_follow(&self, newest: &Stat) -> bool {
-        self.is_free_to_follow() && newest.file_version() != self.version && self.is_continued_by(newest)
+        self.may_grow_to(newest, false)
     }
 
     /// A look is due if the node could follow an append, and no watch would tell us of one.
@@ -74,6 +84,10 @@ impl State {
         self.sound_size.is_some() && !self.is_broken_off
     }
 
+    pub fn check_not_misled(&self, handle: FileHandle) -> Result<()> {
+        if self.files.iter().any(|it| it.handle == handle && it.is_misled) { Err(FuseError::STALE) } else { Ok(()) }
+    }
+
     pub fn has_misled_readers(&self) -> bool {
         self.is_broken_off && self.reader().is_some()
     }
@@ -82,6 +96,9 @@ impl State {
 impl Node {
     /// For a question about its size, by a handle or else by a thread. A reader that does not append must not take that for the file's end.
     pub fn check_may_be_followed(&self, handle: Option<FileHandle>, thread: u32) -> Result<()> {
+        if let Some(handle) = handle {
+            self.state.lock().check_not_misled(handle)?;
+        }
         if !self.state.lock().has_misled_readers() {
             return Ok(());
         }
@@ -95,10 +112,15 @@ impl Node {
     /// By then the old last page is whole, so the kernel may have the full size from us.
     pub async fn size_when_grown(&self) -> u64 {
         let began = Instant::now();
+        if self.state.lock().is_shedding {
+            _ = tokio::time::timeout(DOOR_TIME_MAX, self.reloading.closed()).await;
+        }
         loop {
             {
                 let state = &mut *self.state.lock();
-                let Some(size) = state.shifting_to.filter(|_| state.is_being_resized) else { return state.stat.size };
+                let Some(size) = state.shifting_to.filter(|_| state.is_being_resized) else {
+                    return state.told_size.unwrap_or(state.stat.size);
+                };
                 if began.elapsed() > DOOR_TIME_MAX {
                     state.shift_size(size);
                     return state.stat.size;
@@ -191,38 +213,38 @@ impl Tree {
     async fn follow(&self, node: &Arc<Node>, grip: &Grip, pinned: Option<Base>) -> Option<()> {
         let shifting = node.shifting.lock().await;
         let newest = if let Some(pinned) = pinned { pinned } else { self.pin(grip).await.ok()? };
-        self.grow_to(node, newest).await?;
+        self.grow_to(node, newest, false).await?;
         drop(shifting);
         self.look_again_if_due(node);
         None
     }
 
     /// Call this with the node's `shifting`. Gives `None` if it has not tried.
-    async fn grow_to(&self, node: &Node, newest: Base) -> Option<()> {
+    pub async fn grow_to(&self, node: &Node, newest: Base, is_for_lock: bool) -> Option<()> {
         let end = node.state.lock().stat.size;
-        node.state.lock().may_follow(&newest.stat).then_some(())?;
+        node.state.lock().may_grow_to(&newest.stat, is_for_lock).then_some(())?;
         let ((rest, last), size) = (new_bytes(&newest, end).await.ok()?, newest.size());
         let readers = Vec::from_iter(node.state.lock().files.iter().filter(|it| it.access.read).map(|it| it.handle));
         for reader in readers.into_iter().flat_map(|handle| self.file(handle)) {
             self.spare_base(&reader, &newest).await;
         }
-        {
+        let moves = {
             let _turn = node.shared.turn.lock().await;
             let state = &mut *node.state.lock();
-            if !state.may_follow(&newest.stat) || state.stat.size != end {
+            if !state.may_grow_to(&newest.stat, is_for_lock) || state.stat.size != end {
                 return None;
             }
-            state.is_retired = true;
-            state.move_to(newest);
-        }
-        let grown = self.door.visit(node, Errand::Move { end, rest, size, last, drops_pages: false }).await;
-        if grown.is_err() && node.state.lock().is_diverged {
-            // An append has come first, and the door's bytes lie in the last page, beyond the end.
+            state.begin_growth(newest, self.tick());
+            state.moves
+        };
+        let grown = self.door.visit(node, Errand::Grow { end, rest, size, last }).await;
+        if grown.is_err() && Some(node.state.lock()).is_some_and(|it| it.is_diverged || it.moves != moves) {
+            // An append or a move has come first, and the door's bytes lie in the last page, beyond the end.
             _ = self.door.visit(node, Errand::Purge).await;
         }
         let state = &mut *node.state.lock();
         match grown.map_err(|error| error.kind()) {
-            _ if state.is_diverged || state.shifting_to == Some(state.stat.size) => {}
+            _ if state.is_diverged || state.moves != moves || state.shifting_to == Some(state.stat.size) => {}
             Ok(()) => {}
             // It is being run, and keeps the bytes that it had.
             Err(std::io::ErrorKind::ExecutableFileBusy) => state.diverge(),
@@ -270,7 +292,7 @@ impl Tree {
 /// What the door first writes at the old `end`. The kernel takes a size once for each write, so that is all that is new, unless
 /// it is too much to fetch unasked. Then it is the rest of the last page, which the kernel has padded with zeros, and the door
 /// also needs the new last byte.
-pub async fn new_bytes(newest: &Base, end: u64) -> Result<(Bytes, u8)> {
+async fn new_bytes(newest: &Base, end: u64) -> Result<(Bytes, u8)> {
     let is_small = newest.size().saturating_sub(end) <= ONE_STEP_BYTES_MAX;
     let until = if is_small { newest.size() } else { end.next_multiple_of(rustix::param::page_size() as u64) };
     let rest = if end < until { newest.read(end..until).await? } else { Bytes::new() };

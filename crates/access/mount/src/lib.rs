@@ -1,7 +1,8 @@
 //! The filesystem as a folder, through FUSE. docs/guides/mount.md says what programs may expect of it.
 //!
-//! **It never changes a file behind the kernel.** A file's node stands for one version, and its bytes and size change only
-//! by system calls on that node. So all I/O can use the page cache. One implementation serves every [`Scope`], since a
+//! **It never changes a file behind the kernel.** A reader's node stands for one version. A file's writers share one live node,
+//! which moves on to another version only as the kernel's pages are dropped. So all I/O can use the page cache.
+//! One implementation serves every [`Scope`], since a
 //! `Files` is either a client or a transaction.
 //!
 //! | module | owns |
@@ -13,8 +14,8 @@
 //! | `names`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `leases`, `tenure`, `recall_polls`, `mappings`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | keeping other clients out |
-//! | `door`, `following`, `reloading`, `conversions`, `holding` | system calls on our own mount, and moving a node on to a newer version |
+//! | `live`, `pages`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | taking turns with other clients |
+//! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
@@ -26,17 +27,16 @@ mod base;
 mod call;
 mod changes;
 mod commits;
-mod conversions;
 mod copying;
 mod data;
 mod dispatch;
 mod door;
 mod fault;
 mod fences;
+mod followers;
 mod following;
 mod from_memory;
 mod groups;
-mod holding;
 mod hosted;
 mod isolation;
 mod janitor;
@@ -44,6 +44,7 @@ mod kernel;
 mod layer;
 mod leases;
 mod listings;
+mod live;
 mod lock_table;
 mod lock_users;
 mod locks;
@@ -51,12 +52,13 @@ mod log_copies;
 mod logs;
 mod long_listing;
 mod losses;
-mod mappings;
+mod moving;
 mod names;
 mod nodes;
 mod open_file;
 mod opener;
 mod opening;
+mod pages;
 mod paths;
 mod pinning;
 mod processes;

@@ -86,6 +86,10 @@ impl Table {
         self.0.iter().flat_map(of_owner).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has_exclusive(&self) -> bool {
         self.0.values().any(|owned| owned.is_exclusive.iter().any(|(_, &it)| it))
     }

@@ -17,10 +17,10 @@ use crate::call::Call;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fence;
 use crate::lock_table::{Owner, Taking};
+use crate::moving::SQLITE_LOCK_BYTES;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
-use crate::opener::Stance;
-use crate::reloading::{Obstacle, SQLITE_LOCK_BYTES};
+use crate::reloading::Obstacle;
 use crate::tenants::Grip;
 use crate::tree::{Tree, describe};
 use crate::wal::{CONNECTED_BYTE, database_of};
@@ -52,11 +52,6 @@ impl Locking<'_> {
     /// Whether its owner has a lock in its range, and if so whether that is exclusive.
     fn held(&self) -> Option<bool> {
         self.file.node.shared.locks.table.lock().held(self.owner(), &self.range)
-    }
-
-    /// Whether its owner had a lock of either sort on each of these bytes. `kept` is what `acquire` gave.
-    fn had_all(&self, kept: &[Lock]) -> bool {
-        kept.iter().map(|it| it.range.end - it.range.start).sum::<u64>() == self.range.end - self.range.start
     }
 
     /// Whether its owner had all this already. `kept` is what `acquire` gave.
@@ -102,12 +97,11 @@ impl Tree {
         }
         let database = database_of(node, &asked.range).filter(|_| asked.held().is_none() && !self.is_transaction);
         let connects = database.is_some() && asked.range.start == CONNECTED_BYTE;
-        let converted = loop {
+        loop {
             if connects && locks.table.lock().processes_at(CONNECTED_BYTE).is_empty() {
                 self.acquire(request, asked, true, taking, waits).await?;
             }
             let mut kept = self.acquire(request, asked, is_exclusive, taking, waits).await?;
-            let converted = node.shown().filter(|_| asked.had_all(&kept));
             let mut caught_up = self.catch_up(asked.file, covered, &[asked.owner()], false).await;
             if matches!(caught_up, Ok(None)) {
                 caught_up = self.follow_other_files(asked.file, process).await.map(|()| None);
@@ -117,14 +111,13 @@ impl Tree {
                 caught_up = self.admit_to_database(database, node, process, connects).await.and(caught_up);
             }
             let obstacle = match caught_up.transpose() {
-                None => break converted,
-                Some(Ok(Obstacle::Locks(..))) if asked.adds_nothing(is_exclusive, &kept) => break converted,
+                None => break,
+                Some(Ok(_)) if asked.adds_nothing(is_exclusive, &kept) => break,
                 Some(obstacle) => obstacle,
             };
             self.reduce(asked, &kept).await;
-            self.outwait(request, asked, obstacle?, process, waits).await?;
-        };
-        asked.file.note_lock(asked.owner(), converted.filter(|_| !self.is_transaction));
+            self.outwait(request, asked, obstacle?, waits).await?;
+        }
         // What its last holder has committed must show, whatever this machine's clock has done.
         asked.file.grip.tenant.files.renew_leases_before_use();
         // HDF5 takes a file's size and then tries its lock, and overwrites a file that was empty. It has missed a writer, as
@@ -142,40 +135,28 @@ impl Tree {
         self.check_not_ended()
     }
 
-    async fn outwait(
-        &self,
-        request: &Call,
-        asked: &Locking<'_>,
-        obstacle: Obstacle,
-        process: u32,
-        waits: bool,
-    ) -> Result<()> {
-        let is_own = matches!(&obstacle, Obstacle::Locks(_, owners) if owners.contains(&asked.owner()));
+    async fn outwait(&self, request: &Call, asked: &Locking<'_>, obstacle: Obstacle, waits: bool) -> Result<()> {
+        let (node, is_own) = (&obstacle.node, obstacle.owners.contains(&asked.owner()));
         let freed = async {
-            match &obstacle {
-                Obstacle::Reader(node) => self.holding.freed(node, process, self.tick()).await,
-                Obstacle::Locks(node, owners) => loop {
-                    let freed = node.shared.locks.freed.notified();
-                    if !node.relied_on().iter().any(|(owner, _)| owners.contains(owner)) {
-                        break;
-                    }
-                    freed.await;
-                },
+            loop {
+                let freed = node.shared.locks.freed.notified();
+                if !node.relied_on().iter().any(|(owner, _)| obstacle.owners.contains(owner)) {
+                    break;
+                }
+                freed.await;
             }
         };
-        if waits && !is_own && request.interruptible(timeout(self.timeout, freed)).await?.is_ok() {
+        if !waits && !is_own {
+            return Err(FuseError(Errno::EAGAIN));
+        } else if !is_own && request.interruptible(timeout(self.timeout, freed)).await?.is_ok() {
             return Ok(());
         }
-        match &obstacle {
-            Obstacle::Reader(node) => explain_refusal(node),
-            Obstacle::Locks(..) if !waits && !is_own => {}
-            Obstacle::Locks(node, _) => tracing::warn!(
-                "a lock on {} is refused, since another client has changed what an earlier lock guards; \
-                 release the earlier lock, and read the file again",
-                describe(node)
-            ),
-        }
-        Err(if waits || is_own { FuseError::STALE } else { FuseError(Errno::EAGAIN) })
+        tracing::warn!(
+            "a lock on {} is refused, since another client has changed what an earlier lock guards; \
+             release the earlier lock, and read the file again",
+            describe(node)
+        );
+        Err(FuseError::STALE)
     }
 
     /// Gives what the owner would keep of the range if the lock were taken back.
@@ -288,8 +269,6 @@ impl Tree {
     pub async fn unlock(self: &Arc<Self>, asked: &Locking<'_>) -> Result<()> {
         let committed = self.release_range(asked).await;
         self.lift_fence(asked);
-        let holds_none = asked.file.node.shared.locks.table.lock().taking(asked.owner()).is_none();
-        asked.file.conversion.lock().take_if(|it| it.owner == asked.owner() && holds_none);
         committed
     }
 
@@ -311,7 +290,7 @@ impl Tree {
                 if committed.is_err() {
                     self.lose_dirty(node);
                 }
-                node.state.lock().busy_until = std::time::Instant::now();
+                node.state.lock().note_idle();
                 committed = committed.and(check_no_loss());
             }
             committed = committed.and(self.check_not_ended());
@@ -387,15 +366,12 @@ impl Tree {
         Ok(())
     }
 
-    /// The session that held a tenant's locks has ended, so others may have had them. Its open files can be written no more,
-    /// and keep their versions until they ask for a lock again, since their programs read on as if nothing could change.
+    /// The session that held a tenant's locks has ended, so others may have had them. Its open files can be written no more.
     pub fn lose_locks(&self, node: &Node, tenant: usize) {
         tracing::warn!("the locks on {} were lost with the mount's session", describe(node));
         for version in self.versions_of(node) {
             let is_affected = {
-                let state = &mut *version.state.lock();
-                let own = state.files.iter_mut().filter(|it| it.grip.tenant.number == tenant);
-                own.filter(|it| it.stance == Stance::Locking).for_each(|it| it.stance = Stance::Holding);
+                let state = version.state.lock();
                 state.is_dirty() || state.files.iter().any(|it| it.access.write && it.grip.tenant.number == tenant)
             };
             if is_affected {
@@ -407,21 +383,4 @@ impl Tree {
         locks.holders.lock().remove(&tenant);
         locks.freed.notify_waiters();
     }
-}
-
-/// Once for each reader, since a program that will not wait may try again and again.
-fn explain_refusal(node: &Node) {
-    let process = {
-        let state = &mut *node.state.lock();
-        let Some((handle, process)) = state.version_holder().map(|it| (it.handle, it.process)) else { return };
-        if state.named_holder.replace(handle) == Some(handle) {
-            return;
-        }
-        process.map_or("a process".to_owned(), |process| format!("process {process}"))
-    };
-    tracing::warn!(
-        "a lock on {} is refused, since {process} has opened the same outdated version and takes no lock; \
-         close the file in either program, and open it again",
-        describe(node)
-    );
 }

@@ -57,7 +57,9 @@ impl Tree {
             let mut nodes = self.nodes.lock();
             let Some(mut node) = nodes.remember(link, stat.clone(), asked_at) else { continue };
             if reserves && node.kind == Kind::File {
-                if this_try == Try::SecondAlone && !node.state.lock().is_secured {
+                if let Try::SecondToWrite { appends } = this_try {
+                    node = nodes.exchange_for_writers_node(link, node, (stat, asked_at), appends);
+                } else if this_try == Try::SecondAlone && !node.state.lock().is_secured {
                     let shared = std::mem::replace(&mut node, nodes.add_retired(link, stat, asked_at));
                     nodes.forget(shared.number, 1);
                 }
@@ -356,6 +358,7 @@ impl Tree {
         let has_died = if open.is_empty() || links > 1 {
             run(None).await.map(|()| links <= 1)
         } else {
+            self.catch_up_followers(&node).await;
             self.take_last_name(&node, &open, run).await
         }?;
         self.note_names_changed(&link.folder);

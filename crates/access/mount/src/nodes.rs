@@ -2,13 +2,15 @@
 //!
 //! **A file's node stands for one version.** Its bytes and size change only by system calls on it. Once another client has
 //! changed the file the node is *retired*, and the next lookup gets a new one. Descriptors keep the node that they have.
+//! Writers are the exception: they share one [live](crate::live) node, which moves on.
 //!
 //! **A folder's node stands for a folder at a path.** If another client moves the folder, requests on that node are stale,
 //! and the kernel follows its path again.
 
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, INodeNo};
@@ -25,10 +27,14 @@ use crate::tenure::Tenure;
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;
+/// How long a node that a lookup has given to a writer waits for its open.
+const PROMISE_TIME: Duration = Duration::from_secs(1);
 const RESTLESS_TIME: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub number: INodeNo,
+    /// No other node gets that number while this or a copy lasts, since the door finds a node by its number.
+    pub claim: Arc<()>,
     pub inode: InodeId,
     pub kind: Kind,
     pub shared: Arc<SharedInode>,
@@ -36,11 +42,11 @@ pub struct Node {
     pub state: Mutex<State>,
     /// Keeps edits in the order in which the kernel sent them.
     pub order: tokio::sync::Mutex<()>,
-    /// Held while the door moves the node on to a newer version.
+    /// Held while the door makes the node grow, and by an open or a lock that may move it on.
     pub shifting: tokio::sync::Mutex<()>,
     /// Held while the door drops its pages after a refused write.
     pub purging: tokio::sync::Mutex<()>,
-    /// A reload holds a receiver for as long as the kernel may have pages of the version before.
+    /// A move holds a receiver for as long as the kernel may have the pages or size of the version before.
     pub reloading: watch::Sender<()>,
     /// Each removal of a link holds a receiver until the kernel is known to have counted it.
     pub unlinking: watch::Sender<()>,
@@ -57,10 +63,14 @@ pub struct Node {
 pub struct SharedInode {
     /// Held to commit, and to compare a node's version with the cluster's.
     pub turn: tokio::sync::Mutex<()>,
-    /// Held to take or return the lease. It comes before the turn.
+    /// Held to take or return the lease.
     pub leasing: Arc<tokio::sync::Mutex<()>>,
-    /// Held by a node that is about to be edited, while it waits for the other versions' edits to commit.
+    /// Whoever has just been given the lease holds a receiver until it has used that.
+    pub securing: watch::Sender<()>,
+    /// Held by a node that is about to be secured or edited, while it waits for the file's other nodes to give way.
     pub succession: tokio::sync::Mutex<()>,
+    /// The tick of the last edit, through any node.
+    pub edited_at: AtomicU64,
     pub tenure: Mutex<Option<Tenure>>,
     pub locks: Locks,
 }
@@ -128,6 +138,8 @@ pub struct Nodes {
     /// What the kernel was last told of each name.
     by_name: FxHashMap<Name, INodeNo>,
     replaced: FxHashMap<Name, Instant>,
+    /// The numbers of files' nodes that were still in use when they were forgotten.
+    claimed: FxHashMap<INodeNo, Weak<()>>,
 }
 
 /// The same on every mount and at every time, as programs that remember inode numbers like it.
@@ -182,6 +194,41 @@ impl Nodes {
         Some(node)
     }
 
+    /// The node that the file's writers share, if it has one.
+    pub fn writers_node(&self, inode: InodeId) -> Option<Arc<Node>> {
+        let nodes = self.by_inode.get(&inode)?.iter().filter(|node| node.takes_new_writers());
+        nodes.max_by_key(|node| Some(node.state.lock()).map(|it| (it.is_secured, !it.is_retired))).cloned()
+    }
+
+    /// For a lookup by one who is about to write: gives the writers' node in place of the one that it has `found` for this stat.
+    pub fn exchange_for_writers_node(
+        &mut self,
+        link: &Link,
+        found: Arc<Node>,
+        (stat, asked_at): (Stat, u64),
+        appends: bool,
+    ) -> Arc<Node> {
+        let promise = |state: &mut State| state.promised_until = Instant::now() + PROMISE_TIME;
+        let mut node = self.writers_node(found.inode).unwrap_or_else(|| found.clone());
+        let is_left_to_readers = {
+            let state = &mut *node.state.lock();
+            let is_left = appends && state.is_only_read();
+            state.is_retired |= is_left;
+            if !is_left {
+                promise(state);
+            }
+            is_left
+        };
+        if is_left_to_readers {
+            node = self.add(stat, asked_at);
+            promise(&mut node.state.lock());
+        }
+        self.keep(node.number);
+        self.add_name(&node, link.clone());
+        self.forget(found.number, 1);
+        node
+    }
+
     /// As `remember`, but no other lookup will give this node.
     pub fn add_retired(&mut self, link: &Link, stat: Stat, asked_at: u64) -> Arc<Node> {
         let node = self.add(stat, asked_at);
@@ -201,17 +248,22 @@ impl Nodes {
         self.replaced.insert(link.key(), Instant::now());
     }
 
-    pub fn forget_old_replacements(&mut self) {
+    pub fn forget_old_notes(&mut self) {
         self.replaced.retain(|_, at| at.elapsed() < RESTLESS_TIME);
+        self.claimed.retain(|_, claim| claim.strong_count() > 0);
     }
 
     fn add(&mut self, stat: Stat, asked_at: u64) -> Arc<Node> {
         let mut candidates = (usual_number(stat.inode).0..).map(INodeNo);
-        let number = candidates.find(|number| !self.known.contains_key(number)).expect("numbers outlast memory");
+        let is_claimed = |number: &INodeNo| self.claimed.get(number).is_some_and(|claim| claim.strong_count() > 0);
+        let number = candidates
+            .find(|number| !self.known.contains_key(number) && !is_claimed(number))
+            .expect("numbers outlast memory");
         let others = self.by_inode.entry(stat.inode).or_default();
         let (order, shifting, purging, reloading, unlinking, names) = Default::default();
         let node = Arc::new(Node {
             number,
+            claim: Arc::default(),
             inode: stat.inode,
             kind: stat.kind,
             shared: others.first().map(|other| other.shared.clone()).unwrap_or_default(),
@@ -273,9 +325,39 @@ impl Nodes {
                 others.remove();
             }
         }
+        if node.kind == Kind::File && (Arc::strong_count(&node) > 1 || Arc::strong_count(&node.claim) > 1) {
+            self.claimed.insert(number, Arc::downgrade(&node.claim));
+        }
     }
 }
 
 pub fn join(folder: &FsPath, relative: &str) -> Result<FsPath> {
     folder.join(relative).map_err(|_| FuseError(Errno::ENAMETOOLONG))
+}
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::TxnId;
+
+    use super::*;
+    use crate::state::bare_stat;
+
+    /// A late visit of the door once wrote one version's growth into the node of a later one.
+    #[test]
+    fn a_forgotten_nodes_number_is_not_given_again_while_the_door_may_visit_it() {
+        let mut nodes = Nodes::new(bare_stat(InodeId::ROOT, Kind::Dir, 0, 0));
+        let link = Link { folder: nodes.get(INodeNo::ROOT).unwrap(), name: "f".into() };
+        let stat = bare_stat(InodeId { txn: TxnId::default(), index: 2 }, Kind::File, 0, 0);
+        let mut look_up_and_forget = || {
+            let node = nodes.remember(&link, stat.clone(), 0).unwrap();
+            nodes.forget(node.number, 1);
+            node
+        };
+        let visited = look_up_and_forget();
+        let (number, visit) = (visited.number, visited.claim.clone());
+        drop(visited);
+        assert_ne!(look_up_and_forget().number, number);
+        drop(visit);
+        assert_eq!(look_up_and_forget().number, number);
+    }
 }

@@ -10,10 +10,9 @@ use pactfs_types::open_files::FileVersion;
 use parking_lot::Mutex;
 
 use crate::base::Base;
-use crate::fault::{FuseError, Result};
-use crate::lock_table::Owner;
+use crate::fault::Result;
 use crate::nodes::{Link, Node};
-use crate::opener::{Opener, Stance};
+use crate::opener::Opener;
 use crate::read_ahead::ReadAhead;
 
 pub struct OpenFile {
@@ -26,7 +25,6 @@ pub struct OpenFile {
     pub spare_base: Mutex<Option<(FileVersion, Option<Arc<Base>>)>>,
     /// The fence of the thread that last wrote, with that thread and the fences' count of changes.
     pub fence: Mutex<((u32, u64), Option<LockHolder>)>,
-    pub conversion: Mutex<Option<Conversion>>,
     /// The node's count of them when this was opened, until it has been asked about.
     resizings: Mutex<Option<u64>>,
     /// Whether a `close` has failed to commit its writes.
@@ -35,16 +33,6 @@ pub struct OpenFile {
     pub has_begun_last_frame: AtomicBool,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
     lock_owners: Mutex<Vec<LockOwner>>,
-}
-
-/// A [conversion](crate::conversions) of a lock, which has reloaded the file.
-#[derive(Clone)]
-pub struct Conversion {
-    pub owner: Owner,
-    /// The tick of its owner's first lock.
-    pub taken_at: u64,
-    pub before: Arc<Base>,
-    pub after: Arc<Base>,
 }
 
 impl Deref for OpenFile {
@@ -66,7 +54,6 @@ impl OpenFile {
             read_ahead,
             fence,
             spare_base: Mutex::default(),
-            conversion: Mutex::default(),
             resizings: Some(resizings).into(),
             has_failed_to_close,
             has_begun_last_frame: AtomicBool::new(false),
@@ -80,6 +67,12 @@ impl OpenFile {
         at_open.is_some_and(|at_open| at_open != self.node.state.lock().resizings)
     }
 
+    /// For an open that has moved its node on.
+    pub fn note_size_at_open(&self) {
+        let resizings = self.node.state.lock().resizings;
+        *self.resizings.lock() = Some(resizings);
+    }
+
     pub fn was_opened_as(&self, link: &Link) -> bool {
         self.opened_as.as_ref().is_some_and(|own| own.is(link))
     }
@@ -88,7 +81,6 @@ impl OpenFile {
     pub fn check_may_write(&self) -> Result<()> {
         match self.node.state.lock().files.iter().find(|it| it.handle == self.handle) {
             Some(Opener { loss: Some(fault), .. }) => Err(*fault),
-            Some(Opener { stance: Stance::Overtaken, .. }) => Err(FuseError::STALE),
             _ => Ok(()),
         }
     }

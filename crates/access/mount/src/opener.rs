@@ -20,17 +20,6 @@ impl Opening {
     }
 }
 
-/// Whether another descriptor's lock may reload an open file.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stance {
-    /// Not if that would change a byte which it can read.
-    Holding,
-    /// It may, to end a deadlock. What it has read is in doubt.
-    Overtaken,
-    /// It may, since a lock has been asked for that covers this one.
-    Locking,
-}
-
 /// What a node knows of each of its open files.
 #[derive(Clone)]
 pub struct Opener {
@@ -44,19 +33,17 @@ pub struct Opener {
     pub process: Option<u32>,
     /// Those that are known to have inherited it.
     pub heirs: Vec<u32>,
-    pub stance: Stance,
-    /// Why its appends have been lost, though those of its node's other writers have not.
+    /// Whether a lock has been asked for that covers it.
+    pub takes_locks: bool,
+    /// Whether it may have been shown its mount's appends where the file does not have them, in a version that its node has left.
+    pub is_misled: bool,
+    /// Why its writes have been lost, though those of its node's other writers have not.
     pub loss: Option<FuseError>,
     /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
     pub is_alerted: bool,
 }
 
 impl Opener {
-    /// Whether it must go on showing the bytes that it opened.
-    pub fn holds_version(&self) -> bool {
-        self.access.read && self.stance == Stance::Holding
-    }
-
     pub fn is_reader_in(&self, process: u32) -> bool {
         self.access.read && (self.process == Some(process) || self.heirs.contains(&process))
     }

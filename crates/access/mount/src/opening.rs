@@ -10,15 +10,16 @@ use std::time::Instant;
 use fuser::{Errno, FileHandle};
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Step, held_path};
-use pactfs_types::open_files::OpenAccess;
+use pactfs_types::open_files::{Guard, OpenAccess};
 use pactfs_types::{FsPath, InodeId};
 
 use crate::base::Base;
 use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
 use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
-use crate::opener::{Opener, Opening, Stance};
+use crate::opener::{Opener, Opening};
 use crate::paths::lock_paths;
 use crate::processes::inspect;
 use crate::stats::{last_stat, stat_op};
@@ -38,32 +39,7 @@ impl Tree {
         opening: Opening,
         retry: Option<Option<Reservation>>,
     ) -> Result<Arc<OpenFile>> {
-        if retry.is_some() || !opening.access.write || opening.appends {
-            return self.try_open(tenant, node, opening, retry).await;
-        }
-        self.await_recall(node).await;
-        let opened = self.try_open(tenant, node, opening, None).await;
-        // Any other failure is for the second try to find, since the name may be another file's by now.
-        if matches!(opened, Err(FuseError::STALE))
-            && let Err(busy @ FuseError(Errno::EBUSY)) = self.keep_lease_for_retry(tenant, node).await
-        {
-            return Err(busy);
-        }
-        opened
-    }
-
-    async fn try_open(
-        self: &Arc<Self>,
-        tenant: &Arc<Tenant>,
-        node: &Arc<Node>,
-        opening: Opening,
-        retry: Option<Option<Reservation>>,
-    ) -> Result<Arc<OpenFile>> {
-        if retry.is_none() && !opening.appends && self.commit_other_versions(node).await {
-            return Err(FuseError::STALE);
-        }
-        if retry.is_none() && opening.access.write && self.is_left_to_revoked_users(tenant, node).await {
-            node.state.lock().is_retired = true;
+        if retry.is_none() && self.belongs_on_another_node(tenant, node, opening).await {
             return Err(FuseError::STALE);
         }
         if opening.access.read {
@@ -96,13 +72,54 @@ impl Tree {
         if node.state.lock().stat.kind != Kind::File {
             return Err(FuseError(Errno::EACCES));
         }
+        // There is no third try. A first one leaves an outdated node to its readers.
+        let may_move = opening.access.write && !self.is_transaction && (retry.is_some() || node.takes_new_writers());
         let is_retry = retry.is_some();
         let is_ours = |it: &Reservation| (it.node, it.tenant) == (node.number, tenant.number);
-        let file = self.attach(tenant, node, opening, retry.map(|it| it.filter(is_ours))).await?;
-        if let Err(fault) = self.secure_at_open(&file, is_retry).await {
-            return self.abandon(&file, fault).await;
+        let file = self.attach(tenant, node, opening, retry.map(|it| it.filter(is_ours)), may_move).await?;
+        match self.secure_at_open(&file, may_move).await {
+            // If the file has been replaced meanwhile, the writes hear of it.
+            Err(FuseError::STALE) if is_retry && (!file.access.read || node.state.lock().base.is_some()) => {}
+            Err(fault) => return self.abandon(&file, fault).await,
+            Ok(()) => {}
         }
         Ok(file)
+    }
+
+    async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, may_move: bool) -> Result<()> {
+        let (node, occasion) = (&file.node, Occasion::Open { may_move });
+        match file.guard() {
+            None => return Ok(()),
+            Some(Guard::Appending) if self.is_transaction => drop(self.set_guard(file, Guard::Appending).await?),
+            Some(_) if self.is_transaction || !file.appends => drop(self.secure(file, occasion).await?),
+            // An append needs no lease, but its descriptor is to show all that has committed.
+            Some(_) if may_move && node.state.lock().is_retired => drop(self.make_newest(file, occasion, false).await?),
+            Some(_) => {}
+        }
+        node.reloading.closed().await;
+        file.note_size_at_open();
+        Ok(())
+    }
+
+    /// If so the open is told that it is stale, and its next lookup gives it the right one.
+    async fn belongs_on_another_node(self: &Arc<Self>, tenant: &Tenant, node: &Node, opening: Opening) -> bool {
+        if opening.access.write && self.is_left_to_revoked_users(tenant, node).await {
+            let state = &mut *node.state.lock();
+            (state.is_retired, state.is_shunned) = (true, true);
+            return true;
+        }
+        if opening.access.write {
+            self.revive_log(node).await;
+        }
+        let would_mix = node.state.lock().would_mix(opening);
+        let is_misplaced = match opening.access.write {
+            _ if self.is_transaction => false,
+            _ if would_mix => true,
+            true => !node.takes_new_writers() && self.nodes.lock().writers_node(node.inode).is_some(),
+            // Its reads would recall the lease, and show others' rewrites.
+            false => Some(node.state.lock()).is_some_and(|it| it.is_live() && !it.is_secured),
+        };
+        is_misplaced || (!opening.appends && !node.takes_new_writers() && self.commit_other_nodes(node).await)
     }
 
     /// Every store to a node is refused while a revoked user could have made it. So newcomers are better off with another.
@@ -120,8 +137,8 @@ impl Tree {
         true
     }
 
-    /// What this mount has appended through an older node is in no newer one until it has committed. Returns whether any has.
-    async fn commit_other_versions(self: &Arc<Self>, node: &Node) -> bool {
+    /// What this mount has appended through another node is not in this one until it has committed. Returns whether any has.
+    async fn commit_other_nodes(self: &Arc<Self>, node: &Node) -> bool {
         let mut has_committed = false;
         for other in self.versions_of(node).iter().filter(|other| other.number != node.number) {
             let is_due = other.state.lock().is_dirty();
@@ -130,12 +147,14 @@ impl Tree {
         has_committed
     }
 
-    async fn attach(
+    /// If it `may_move` the node on, it is attached even to an outdated one.
+    pub async fn attach(
         &self,
         tenant: &Arc<Tenant>,
         node: &Arc<Node>,
         opening: Opening,
         retry: Option<Option<Reservation>>,
+        may_move: bool,
     ) -> Result<Arc<OpenFile>> {
         let access = opening.access;
         loop {
@@ -156,18 +175,28 @@ impl Tree {
             } else if pinned.as_ref().is_some_and(|pinned| state.is_version_of(&pinned.stat)) {
                 (state.base, state.spill) = (pinned, None);
             } else if pins && state.reader().is_none() {
-                state.is_retired |= !state.has_layers();
-                return Err(FuseError::STALE);
+                state.is_retired |= may_move || !state.has_layers();
+                if !may_move {
+                    return Err(FuseError::STALE);
+                }
+                // The move gives it a base.
+                (state.base, state.is_secured) = (None, false);
             } else if access.read && state.reader().is_none() {
                 // Its last reader has just left.
                 continue;
             }
-            if access.read && retry.is_none() && state.sound_size.is_some() {
+            if access.read && !may_move && retry.is_none() && (state.sound_size.is_some() || state.base.is_none()) {
+                return Err(FuseError::STALE);
+            }
+            if retry.is_none() && opening.process.is_some() && !self.is_transaction && state.would_mix(opening) {
                 return Err(FuseError::STALE);
             }
             let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
+            if access.write {
+                state.promised_until = state.looked_up;
+            }
             drop(state);
             self.register(&file);
             return Ok(file);
@@ -359,7 +388,8 @@ impl Tree {
             is_maker,
             process,
             heirs: Vec::new(),
-            stance: Stance::Holding,
+            takes_locks: false,
+            is_misled: false,
             loss: None,
             is_alerted: false,
         }
@@ -369,6 +399,7 @@ impl Tree {
         if file.appends && !self.is_transaction {
             self.door.introduce();
         }
+        self.note_followers(&file.node);
         self.open_files.lock().insert(file.handle, file.clone());
         if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
             self.nodes.lock().keep(file.node.number);
@@ -393,11 +424,10 @@ impl Tree {
         state.files.retain(|other| other.handle != handle);
         if file.access.write && !state.has_writers() {
             state.seal();
-            state.busy_until = Instant::now();
+            state.note_idle();
         }
         drop(state);
         self.closed.notify_waiters();
-        self.holding.changed.notify_waiters();
         Ok(file)
     }
 

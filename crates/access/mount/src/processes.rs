@@ -33,31 +33,6 @@ impl KernelFile {
     pub fn descriptors_in(self, process: u32) -> Vec<Descriptor> {
         descriptors_of(process).filter(|&(_, device, number)| self.is(device, number)).map(|it| it.0).collect()
     }
-
-    /// Whether the process has a shared mapping of it, which is `writable` or else could be made so, or hides its mappings.
-    /// It may block.
-    pub fn may_be_mapped_by(self, process: u32, writable: bool) -> bool {
-        let is_meant = |line: &str| {
-            let mut fields = line.split_ascii_whitespace();
-            fields.nth(1).filter(|rights| (rights.contains('w') || !writable) && rights.contains('s'))?;
-            let (major, minor) = fields.nth(1)?.split_once(':')?;
-            let device = (u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?);
-            Some(self.is(device, fields.next()?.parse().ok()?))
-        };
-        match fs::read(format!("/proc/{process}/maps")) {
-            Ok(maps) if !String::from_utf8_lossy(&maps).lines().any(|line| is_meant(line) == Some(true)) => false,
-            Ok(_) if writable => true,
-            // This is far slower to read.
-            Ok(_) => fs::read(format!("/proc/{process}/smaps")).is_ok_and(|details| {
-                let mut is_ours = false;
-                String::from_utf8_lossy(&details).lines().any(|line| {
-                    is_ours |= is_meant(line) == Some(true);
-                    line.starts_with("VmFlags:") && std::mem::take(&mut is_ours) && line.contains(" mw")
-                })
-            }),
-            Err(error) => error.kind() == std::io::ErrorKind::PermissionDenied && may_signal(process),
-        }
-    }
 }
 
 /// The place of the first of these files of which the process has a descriptor. It may block.
@@ -110,11 +85,6 @@ pub fn is_thread_of(process: u32, thread: u32) -> bool {
     // SAFETY: it takes no pointer, and with signal 0 it only checks that the process has such a thread.
     let found = unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) };
     found == 0 || std::io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
-}
-
-fn may_signal(process: u32) -> bool {
-    let process = rustix::process::Pid::from_raw(process as i32);
-    process.is_some_and(|process| rustix::process::test_kill_process(process).is_ok())
 }
 
 /// A zombie has.

@@ -3,14 +3,12 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pactfs_types::ErrorKind;
 use parking_lot::MutexGuard;
 
 use crate::base::Base;
-use crate::door::Errand;
 use crate::fault::{FuseError, Result};
 use crate::layer::lay_over;
 use crate::nodes::Node;
@@ -20,13 +18,12 @@ use crate::spill::covered_by;
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
-const CUT_LOOK_GAPS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(50);
-
 impl Tree {
     /// The kernel would take a short answer for the end of the file.
     pub async fn read(&self, file: &OpenFile, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (range, base, spill, layers) = {
             let state = self.wait_for_cut(&file.node, range.end).await?;
+            state.check_not_misled(file.handle)?;
             let range = range.start..range.end.min(state.stat.size);
             if range.is_empty() {
                 return Ok(Vec::new());
@@ -61,26 +58,19 @@ impl Tree {
     /// The kernel fills what a read lacks with zeros, and shows those up to the size that it knows. So a read that reaches past
     /// a truncation waits until the kernel has taken the new size, which it does before it needs the read's pages.
     async fn wait_for_cut<'n>(&self, node: &'n Node, end: u64) -> Result<MutexGuard<'n, State>> {
-        let (began, mut gap) = (Instant::now(), CUT_LOOK_GAPS.start);
         loop {
-            let (cut_at, size) = {
+            let cut_at = {
                 let state = node.state.lock();
                 if state.cut_at.is_none() || end <= state.stat.size {
                     return Ok(state);
                 }
-                (state.cut_at, state.stat.size)
+                state.cut_at
             };
-            match self.door.visit(node, Errand::CheckSize(size)).await {
-                Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
-                    node.state.lock().check_no_loss()?;
-                    if began.elapsed() > self.timeout {
-                        return Err(FuseError::IO);
-                    }
-                    tokio::time::sleep(gap).await;
-                    gap = CUT_LOOK_GAPS.end.min(2 * gap);
-                }
-                _ => _ = node.state.lock().cut_at.take_if(|at| Some(*at) == cut_at),
+            if self.await_kernels_size(node, true).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                node.state.lock().check_no_loss()?;
+                return Err(FuseError::IO);
             }
+            node.state.lock().cut_at.take_if(|at| Some(*at) == cut_at);
         }
     }
 

@@ -17,11 +17,12 @@ use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::opener::Opener;
+use crate::pages::Pages;
 use crate::spill::Spill;
 use crate::tenants::Grip;
 
-/// How long after its last write in place a node keeps a lease that another wants.
-const WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
+/// How long after its last use a node keeps a lease that another wants. So a short burst of calls is not interrupted.
+const IDLE_TIME: Duration = Duration::from_millis(200);
 /// How many of a node's earlier versions it recognizes.
 const LINEAGE_MAX: usize = 8;
 
@@ -58,8 +59,6 @@ pub struct State {
     pub looked_up: Instant,
     /// What the node holds, but for its layers.
     pub version: FileVersion,
-    /// What this mount's own commits have made of that, through any node.
-    pub own_successor: FileVersion,
     /// The commits that gave it its last versions, and one that may be under way.
     lineage: VecDeque<TxnId>,
     /// Whether lookups pass it over.
@@ -76,17 +75,28 @@ pub struct State {
     pub is_log: bool,
     /// Whether it was found to be the newest version under the lease that we hold.
     pub is_secured: bool,
-    /// Whether it has let the lease go while it could be mapped for writing without a lock.
-    pub has_given_way: bool,
-    /// Whether it has done so but for a last search for mappings.
-    pub is_giving_way: bool,
-    /// The tick at which a mapping was last found by its page fault.
-    pub mapped_at: u64,
-    /// How often it has moved on to a version that its own commits did not make.
+    /// Whether new writers are better off with another node.
+    pub is_shunned: bool,
+    /// Until when it counts as having a writer, since a lookup has given it to one that has yet to open it.
+    pub promised_until: Instant,
+    pub pages: Pages,
+    /// Whether its readers are kept apart from this mount's appenders, as [`followers`](crate::followers).
+    pub is_follower: bool,
+    /// If so: the tick up to which it has this mount's edits, and whether one of those that it lacks is not an append.
+    pub caught_up_at: u64,
+    pub owes_a_move: bool,
+    /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
     pub moves: u64,
-    /// Whether it has been read or written since `mappings` last had its pages dropped.
-    pub has_new_pages: bool,
-    /// While the door moves it on: the size that it is to have.
+    pub moved_at: u64,
+    /// Whether the kernel may still have the pages or the size of the version before.
+    pub is_shedding: bool,
+    /// Meanwhile: the smaller size that it knows, until it may be told the true one.
+    pub told_size: Option<u64>,
+    /// How many appends it has put at a wrong offset meanwhile, in all moves.
+    pub displaced_appends: u64,
+    /// The size before its last move.
+    pub old_end: Option<u64>,
+    /// While the door makes it grow: the size that it is to have.
     pub shifting_to: Option<u64>,
     /// Whether the door has begun to give the kernel that size.
     pub is_being_resized: bool,
@@ -94,10 +104,10 @@ pub struct State {
     pub resizings: u64,
     /// Until when it keeps a lease that another wants.
     pub busy_until: Instant,
+    /// When it was last written in place, unless that was under a lock which has since been released.
+    pub written_at: Option<Instant>,
 
     pub files: Vec<Opener>,
-    /// The last of them that the log has named for being in a lock's way.
-    pub named_holder: Option<FileHandle>,
     /// It has one while it has readers.
     pub base: Option<Arc<Base>>,
     pub spill: Option<Arc<RwLock<Spill>>>,
@@ -136,7 +146,6 @@ impl State {
     pub fn new(stat: Stat, asked_at: u64) -> Self {
         Self {
             version: stat.file_version(),
-            own_successor: stat.file_version(),
             settled_size: stat.size,
             stat,
             asked_at,
@@ -151,17 +160,24 @@ impl State {
             is_private: false,
             is_log: false,
             is_secured: false,
-            has_given_way: false,
-            is_giving_way: false,
-            mapped_at: 0,
+            is_shunned: false,
+            promised_until: Instant::now(),
+            pages: Pages::default(),
+            is_follower: false,
+            caught_up_at: 0,
+            owes_a_move: false,
             moves: 0,
-            has_new_pages: false,
+            moved_at: 0,
+            is_shedding: false,
+            told_size: None,
+            displaced_appends: 0,
+            old_end: None,
             shifting_to: None,
             is_being_resized: false,
             resizings: 0,
             busy_until: Instant::now(),
+            written_at: None,
             files: Vec::new(),
-            named_holder: None,
             base: None,
             spill: None,
             sealed: VecDeque::new(),
@@ -196,8 +212,11 @@ impl State {
             self.asked_at = asked_at;
             self.take_attributes(stat);
         }
-        self.is_retired |= !is_ours && !is_older;
-        if is_ours || is_older { Verdict::Current } else { Verdict::Outdated }
+        if is_ours || is_older {
+            return Verdict::Current;
+        }
+        (self.is_retired, self.is_secured) = (true, false);
+        Verdict::Outdated
     }
 
     /// Times and the like are those of a version, but mode, owner and links are the file's.
@@ -216,17 +235,31 @@ impl State {
         !self.is_diverged && stat.file_version() == self.version && stat.size == self.settled_size
     }
 
-    /// Makes it the version that `base` has. It must have no layer.
-    pub fn move_to(&mut self, base: Base) {
-        let size = self.stat.size;
-        self.resizings += u64::from(size != base.stat.size);
-        (self.version, self.settled_size) = (base.stat.file_version(), base.stat.size);
-        (self.stat, self.shifting_to) = (Stat { size, ..base.stat.clone() }, Some(base.stat.size));
+    /// Makes it the version that `base` has. Any layers that it has must be lost ones.
+    pub fn move_to(&mut self, base: Base, tick: u64) {
+        self.resizings += u64::from(self.stat.size != base.stat.size);
+        self.old_end = Some(self.stat.size);
+        if base.stat.size < self.stat.size {
+            self.cut_at = Some(tick);
+        }
+        for reader in self.files.iter_mut().filter(|it| !it.access.write && !it.takes_locks) {
+            reader.is_misled |= self.is_broken_off;
+        }
+        (self.version, self.settled_size, self.stat) = (base.stat.file_version(), base.stat.size, base.stat.clone());
         (self.base, self.spill, self.is_diverged) = (Some(Arc::new(base)), None, false);
-        (self.own_successor, self.sound_size, self.is_being_resized) = (self.version, None, false);
-        (self.is_broken_off, self.has_new_pages) = (false, true);
-        self.moves += 1;
+        (self.loss, self.doubt, self.setback, self.sealed, self.open) = Default::default();
+        (self.sound_size, self.is_broken_off, self.shifting_to, self.is_being_resized) = (None, false, None, false);
+        (self.moves, self.moved_at, self.changed_at) = (self.moves + 1, tick, tick);
+        self.withdrawn.clear();
         self.lineage.clear();
+    }
+
+    /// As `move_to`, for a version that only has more bytes. The node keeps its size until the door has written those.
+    pub fn begin_growth(&mut self, base: Base, tick: u64) {
+        let (size, changed_at) = (self.stat.size, self.changed_at);
+        self.move_to(base, tick);
+        (self.shifting_to, self.stat.size, self.changed_at) = (Some(self.settled_size), size, changed_at);
+        (self.is_retired, self.is_secured, self.pages.are_cached) = (true, false, true);
     }
 
     /// The door is about to give the kernel this size. Returns false if the node is not moving, or an append has come first.
@@ -263,16 +296,25 @@ impl State {
     /// A transaction's mount has no `txn` for each commit.
     pub fn note_committed(&mut self, size: u64, txn: Option<TxnId>, tick: u64) {
         self.version.by = txn.unwrap_or(self.version.by);
-        self.own_successor = self.version;
         (self.settled_size, self.changed_at, self.doubt, self.setback) = (size, tick, None, None);
     }
 
     pub fn note_written(&mut self, size: u64, time_ns: i64, appends: bool) {
         (self.stat.size, self.stat.mtime_ns, self.stat.ctime_ns, self.is_told) = (size, time_ns, time_ns, false);
-        self.has_new_pages = true;
+        self.pages.are_cached = true;
         if !appends {
-            self.busy_until = Instant::now() + WRITER_IDLE_TIME;
+            self.written_at = Some(Instant::now());
+            self.note_used();
         }
+    }
+
+    pub fn note_used(&mut self) {
+        self.busy_until = Instant::now() + IDLE_TIME;
+    }
+
+    /// For a node whose programs have finished for now.
+    pub fn note_idle(&mut self) {
+        (self.busy_until, self.written_at) = (Instant::now(), None);
     }
 
     pub fn diverge(&mut self) {
@@ -285,11 +327,17 @@ impl State {
         self.diverge();
     }
 
-    /// Returns false, and does nothing, if it has writes in place.
+    /// Whether it has writes in place, or is secured for descriptors that can make them.
+    pub fn needs_lease(&self) -> bool {
+        self.has_writes_in_place()
+            || (self.is_secured && !self.is_private && self.files.iter().any(Opener::writes_in_place))
+    }
+
+    /// Returns false, and does nothing, if it needs the lease.
     pub fn unsecure(&mut self) -> bool {
-        let is_clean = !self.has_writes_in_place();
-        self.is_secured &= !is_clean;
-        is_clean
+        let is_free = !self.needs_lease();
+        self.is_secured &= !is_free;
+        is_free
     }
 
     /// Whether the file has bytes of another client's where this node shows its own appends.

@@ -44,8 +44,12 @@ pub enum Try {
     First,
     /// Take a snapshot.
     Second,
-    /// Also give a node of its own, which nobody can move on before it is opened. That is no use for writing in place.
+    /// Also give a node of its own, which nobody can move on before it is opened.
     SecondAlone,
+    /// Give the node that the file's writers share, even if it has yet to move on to the newest version.
+    SecondToWrite {
+        appends: bool,
+    },
 }
 
 enum Note {

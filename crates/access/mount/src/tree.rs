@@ -18,7 +18,6 @@ use tokio::sync::Notify;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
-use crate::holding::Holding;
 use crate::layer::Buffers;
 use crate::log_copies::LogCopies;
 use crate::losses::Losses;
@@ -55,7 +54,6 @@ pub struct Tree {
     pub naming_times: Mutex<FxHashMap<InodeId, i64>>,
     pub threads: Threads,
     pub fences: Fences,
-    pub holding: Holding,
     pub door: Door,
     pub site_links: SiteLinks,
     pub snapshots: Snapshots,
@@ -100,7 +98,6 @@ impl Tree {
             naming_times: Mutex::default(),
             threads: Threads::default(),
             fences: Fences::default(),
-            holding: Holding::default(),
             site_links: SiteLinks::new(door.mounted_on.clone()),
             snapshots: Snapshots::default(),
             trouble: Trouble::default(),

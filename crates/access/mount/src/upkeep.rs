@@ -19,7 +19,7 @@ impl Tree {
             tokio::time::sleep(UPKEEP_GAP).await;
             let this = this.upgrade()?;
             this.threads.forget_old();
-            this.nodes.lock().forget_old_replacements();
+            this.nodes.lock().forget_old_notes();
             for node in this.active_nodes() {
                 let (is_old, is_waiting) = {
                     let state = node.state.lock();

@@ -15,9 +15,9 @@ use std::sync::atomic::Ordering;
 use fuser::Errno;
 
 use crate::fault::{FuseError, Result};
+use crate::moving::SQLITE_LOCK_BYTES;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
-use crate::reloading::{Obstacle, SQLITE_LOCK_BYTES};
 use crate::tree::Tree;
 
 /// SQLite calls it the dead man's switch.
@@ -54,6 +54,28 @@ impl Tree {
 
     fn writers_by(&self, name: &Link) -> Vec<Arc<OpenFile>> {
         self.open_files.lock().values().filter(|it| it.access.write && it.was_opened_as(name)).cloned().collect()
+    }
+
+    /// Call this before a file is opened for writing. A new connection must share the log's pages with the old ones, even if a
+    /// lack of room has cost it writes. So that node moves back to what has committed. Its old descriptors can write no more.
+    pub async fn revive_log(self: &Arc<Self>, opened: &Node) {
+        if opened.names().first().is_none_or(|log| self.database_of_log(log, LOG).is_empty()) {
+            return;
+        }
+        for node in self.versions_of(opened) {
+            let _shifting = node.shifting.lock().await;
+            let writer = {
+                let state = &mut *node.state.lock();
+                let Some(fault @ FuseError(Errno::EDQUOT | Errno::ENOSPC)) = state.loss else { continue };
+                state.files.iter_mut().filter(|it| it.access.write).for_each(|it| it.loss = Some(fault));
+                state.files.iter().find(|it| it.access.write).map(|it| it.handle)
+            };
+            if let Some(Ok(writer)) = writer.map(|handle| self.file(handle)) {
+                self.losses.outlive(&node);
+                drop(self.move_on(&writer, self.door.hold(&node, self.timeout).await.ok(), None, false).await);
+                node.reloading.closed().await;
+            }
+        }
     }
 
     /// Call this before a file loses its first bytes or its name.
@@ -124,10 +146,8 @@ impl Tree {
             let is_apart = files.iter().any(|other| other.node.number != own.node.number);
             if connects && !is_apart {
                 let owners = own.node.shared.locks.table.lock().fcntl_owners(process);
-                match self.catch_up(own, Some(process), &owners, false).await? {
-                    Some(Obstacle::Reader(_)) => return Err(FuseError(Errno::EAGAIN)),
-                    Some(Obstacle::Locks(..)) => return Err(FuseError::STALE),
-                    None => {}
+                if self.catch_up(own, Some(process), &owners, false).await?.is_some() {
+                    return Err(FuseError::STALE);
                 }
             }
             // One that is connected already must not fail for another that is just being refused.

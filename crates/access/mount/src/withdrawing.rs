@@ -2,7 +2,7 @@
 //!
 //! The appenders of a node share its layers. One whose `close` has failed, or whose user has been revoked, must commit nothing more,
 //! and that must cost the others nothing. Their appends then land earlier than the node shows them, so it is no version of the
-//! file any more. That would lose writes in place, so this is only for nodes that can have none.
+//! file any more. That would lose writes in place, so this is only for nodes that have none, and no page that may have been stored to.
 
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ use crate::tree::Tree;
 
 impl State {
     fn is_only_appended_to(&self) -> bool {
-        self.is_dirty() && !self.has_writes_in_place() && !self.files.iter().any(|it| it.writes_in_place())
+        let may_have_stores = self.pages.are_read && self.files.iter().any(|it| it.writes_in_place() && it.may_store());
+        self.is_dirty() && !self.has_writes_in_place() && !may_have_stores
     }
 
     /// Call this with the file's turn, when no commit is in doubt. Returns whether there was anything to do.
@@ -39,6 +40,7 @@ impl Tree {
             let has_appends = state.layers().any(|layer| layer.appenders().any(|it| it == file.handle));
             let Some((_, fault)) = state.setback.filter(|_| has_appends && state.is_only_appended_to()) else { return };
             state.withdrawn.push(file.handle);
+            state.is_secured = false;
             fault
         };
         file.node.given_up.notify_waiters();

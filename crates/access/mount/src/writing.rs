@@ -12,12 +12,12 @@ use bytes::Bytes;
 use fuser::Errno;
 use pactfs_client::LockHolder;
 use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX};
-use tokio::sync::MutexGuard;
 
 use crate::attributes::now_ns;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::{LAYER_BYTES_MAX, Layer};
+use crate::live::{Occasion, Secured};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
@@ -61,8 +61,17 @@ impl Tree {
     /// Edits are taken in the order in which these futures are first polled.
     pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
         let written = if let Edit::Write { offset, data, .. } = &edit { Some((*offset, data.clone())) } else { None };
-        let mut edited = self.edit_in_order(file, edit).await;
+        let (appends, mut secured) = (matches!(edit, Edit::Write { appends: true, .. }), Secured::default());
+        let mut edited = self.edit_in_order(file, edit, &mut secured).await;
+        let (has_moved, began) = (std::mem::take(&mut secured).shedding.is_some(), Instant::now());
+        // So that its program reads back the new version. The door may be waiting for a page that this very write has locked.
+        while has_moved && file.node.state.lock().has_outdated_pages_to_show() && began.elapsed() < DOOR_TIME_MAX {
+            tokio::time::sleep(SEAL_LOOK_GAP).await;
+        }
         if let (Ok(()), Some((offset, data))) = (edited, &written) {
+            if appends && file.node.state.lock().is_private {
+                self.repeat_for_followers(&file.node, data).await;
+            }
             edited = self.commit_if_last_frame(file, *offset, data).await;
         }
         if edited.is_err() && written.is_some() {
@@ -92,15 +101,18 @@ impl Tree {
         }
     }
 
-    async fn edit_in_order(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
+    async fn edit_in_order(self: &Arc<Self>, file: &OpenFile, edit: Edit, secured: &mut Secured) -> Result<()> {
         let node = &file.node;
+        let moves =
+            Some(node.state.lock()).filter(|it| !it.pages.may_be_outdated(&edit.overwritten())).map(|it| it.moves);
         let _order = node.order.lock().await;
         if let Edit::WriteBack { .. } = edit {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
             _ = self.wait_for_room(node).await;
             let allowed = self.check_other_storers(file).await;
             let fence = self.fence_of_opener(file).await;
-            return allowed.and_then(|()| self.take(file, edit, fence)).inspect_err(|&fault| self.lose(node, fault));
+            let taken = allowed.and_then(|()| self.take(file, edit, fence, moves));
+            return taken.inspect_err(|&fault| self.lose(node, fault));
         }
         self.check_may_edit(file, edit.overwritten()).await?;
         let fence = match &edit {
@@ -124,22 +136,25 @@ impl Tree {
             }
         };
         let thread = if let Edit::Write { thread, .. } = edit { Some(thread) } else { None };
-        let _succession = self.succeed_other_versions(node, thread).await?;
-        let is_allowed = {
+        let needs_no_lease = || {
             let state = node.state.lock();
-            let meets_move = state.shifting_to.is_some() && matches!(edit, Edit::Write { appends: true, .. });
-            state.is_secured || state.is_private || state.loss.is_some() || edit.appends_to(&state) || meets_move
+            let meets_growth = state.shifting_to.is_some() && matches!(edit, Edit::Write { appends: true, .. });
+            state.loss.is_some() || edit.appends_to(&state) || edit.appends_to_earlier_version(&state) || meets_growth
         };
-        if !is_allowed {
-            self.secure(file).await?;
+        let mut _succession = None;
+        if needs_no_lease() {
+            let has_begun = |state: &State| state.open.is_some() || state.is_secured || state.is_private;
+            _succession = self.succeed_other_nodes(node, thread, has_begun).await?;
+        } else {
+            let written = thread.map(|_| edit.overwritten());
+            *secured = self.secure(file, Occasion::Edit(written)).await?;
         }
-        self.take(file, edit, fence)
+        self.take(file, edit, fence, moves)
     }
 
     /// Call this before any edit that a system call asks for.
     pub async fn check_may_edit(self: &Arc<Self>, file: &OpenFile, overwritten: Range<u64>) -> Result<()> {
         file.check_may_write()?;
-        file.check_undoes_nothing(overwritten.clone()).await?;
         if let Some(name) = file.opened_as.as_ref().filter(|_| overwritten.contains(&0)) {
             self.commit_checkpoint(name).await?;
         }
@@ -191,58 +206,6 @@ impl Tree {
         Ok(())
     }
 
-    /// Edits through one mount keep their order, so a node begins a layer only once the file's other nodes have committed
-    /// theirs. A node that has begun one waits for no other. Nor do we wait for the door, but only for the seal that it brings.
-    ///
-    /// Nor does a secured node wait, even if an open secures it meanwhile. The others' commits then wait for it, and it can
-    /// neither take its opener's writes nor give way while our caller holds the kernel's lock on it.
-    pub async fn succeed_other_versions<'n>(
-        self: &Arc<Self>,
-        node: &'n Node,
-        thread: Option<u32>,
-    ) -> Result<Option<MutexGuard<'n, ()>>> {
-        let has_begun = || {
-            let state = node.state.lock();
-            state.open.is_some() || state.is_secured || state.is_private
-        };
-        if has_begun() {
-            return Ok(None);
-        }
-        let begins = async {
-            while !has_begun() {
-                tokio::time::sleep(SEAL_LOOK_GAP).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            succession = self.await_succession(node, thread) => succession.map(Some),
-            () = begins => Ok(None),
-        }
-    }
-
-    /// It may be dropped at any time. The commits that it has begun then go on.
-    async fn await_succession<'n>(self: &Arc<Self>, node: &'n Node, thread: Option<u32>) -> Result<MutexGuard<'n, ()>> {
-        let (succession, began) = (node.shared.succession.lock().await, Instant::now());
-        for other in self.versions_of(node).into_iter().filter(|other| other.number != node.number) {
-            // A secured node's writes come first anyway, since our commit waits for its lease.
-            let is_due = {
-                let state = other.state.lock();
-                state.is_dirty() && !state.is_secured
-            };
-            if !is_due {
-                continue;
-            }
-            self.await_seal(&other, thread, self.timeout.saturating_sub(began.elapsed())).await;
-            let (tree, due) = (self.clone(), other.clone());
-            if let Err(fault) = tokio::spawn(async move { tree.commit(&due).await }).await.unwrap_or(Err(FuseError::IO))
-                && other.state.lock().is_dirty()
-            {
-                return Err(fault);
-            }
-        }
-        Ok(succession)
-    }
-
     /// For a caller that may hold a lock which the door needs. Returns false if the open layer is still open after `time`.
     pub async fn await_seal(self: &Arc<Self>, node: &Arc<Node>, thread: Option<u32>, time: Duration) -> bool {
         let open_layer = || node.state.lock().open.as_ref().map(|layer| layer.number);
@@ -255,7 +218,14 @@ impl Tree {
         open_layer() != Some(open)
     }
 
-    fn take(self: &Arc<Self>, file: &OpenFile, edit: Edit, fence: Option<LockHolder>) -> Result<()> {
+    /// `moves` is the node's count of them when the edit came, unless its pages may have been of an earlier version by then.
+    fn take(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        mut edit: Edit,
+        fence: Option<LockHolder>,
+        moves: Option<u64>,
+    ) -> Result<()> {
         let mut guard = file.node.state.lock();
         let state = &mut *guard;
         state.is_told |= state.loss.is_some() && !matches!(edit, Edit::WriteBack { .. });
@@ -263,10 +233,25 @@ impl Tree {
         self.check_not_ended()?;
         if self.is_ending.load(Ordering::SeqCst) && edit.appends_to(state) && !state.may_be_within_append() {
             return Err(FuseError(Errno::ENOTCONN));
-        } else if state.shifting_to.is_some()
-            && !matches!(edit, Edit::Write { offset, appends: true, .. } if state.make_way_for_append(offset))
-        {
+        }
+        let is_displaced = edit.appends_to_earlier_version(state) && state.shifting_to.is_none();
+        let is_in_place = match edit {
+            Edit::Write { offset, appends: true, .. } if state.shifting_to.is_some() => {
+                state.make_way_for_append(offset)
+            }
+            _ if state.shifting_to.is_some() => false,
+            Edit::WriteBack { .. } => moves == Some(state.moves),
+            _ => !is_displaced || state.is_shedding,
+        };
+        if !is_in_place {
             return Err(FuseError::STALE);
+        }
+        state.told_size = state.told_size.and_then(|told| edit.kernels_size_after(told));
+        if let Edit::Write { offset, .. } = &mut edit
+            && is_displaced
+        {
+            (*offset, state.pages.fresh) = (state.stat.size, Some(Default::default()));
+            state.displaced_appends += 1;
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
@@ -277,7 +262,8 @@ impl Tree {
             }
             Edit::Write { offset, data, thread, .. } => {
                 // It has the file's lock, which a truncation keeps until it has been applied.
-                (state.last_writer, state.cut_at) = (thread, None);
+                // A move's does not.
+                (state.last_writer, state.cut_at) = (thread, state.cut_at.filter(|&at| at == state.moved_at));
                 self.write(by, state, offset, data, appends);
             }
             Edit::WriteBack { offset, mut data } => {
@@ -285,14 +271,16 @@ impl Tree {
                 self.write(by, state, offset, data, false);
             }
             Edit::Truncate(size) => {
-                state.cut_at = (size < state.stat.size).then(|| self.tick());
+                state.cut_at = (size < state.stat.size).then(|| self.tick()).or(state.cut_at);
                 self.change_layer(by, state, false, |layer| layer.truncate(size));
             }
-            Edit::Extend(size) => self.change_layer(by, state, false, |layer| layer.extend(size)),
             // A layer must make a new version, since its node will take itself for that.
             Edit::Punch(range) if range.start >= state.stat.size => {}
+            Edit::Extend(size) if size <= state.stat.size => {}
+            Edit::Extend(size) => self.change_layer(by, state, false, |layer| layer.extend(size)),
             Edit::Punch(range) => self.change_layer(by, state, false, |layer| layer.punch(range)),
         }
+        file.node.shared.edited_at.store(state.edited_at, Ordering::SeqCst);
         let is_due = state.sealed.len() > sealed || state.open.as_ref().is_some_and(Layer::is_full);
         drop(guard);
         if is_due {
@@ -469,6 +457,22 @@ impl Edit {
             Self::Truncate(size) => *size..u64::MAX,
             Self::Punch(range) => range.clone(),
         }
+    }
+
+    /// `None` if the kernel takes that from our answer.
+    fn kernels_size_after(&self, before: u64) -> Option<u64> {
+        match self {
+            Self::Write { offset, data, .. } => Some(before.max(offset + data.len() as u64)),
+            Self::Extend(size) => Some(before.max(*size)),
+            Self::WriteBack { .. } | Self::Punch(_) => Some(before),
+            Self::Truncate(_) => None,
+        }
+    }
+
+    /// Whether the kernel has picked its offset before it had the size to which the node has moved.
+    fn appends_to_earlier_version(&self, state: &State) -> bool {
+        let Self::Write { offset, appends: true, .. } = *self else { return false };
+        offset != state.stat.size && (state.is_shedding || state.old_end == Some(offset))
     }
 
     fn appends_to(&self, state: &State) -> bool {

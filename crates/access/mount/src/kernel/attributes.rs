@@ -19,6 +19,7 @@ use crate::fault::{self, FuseError};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::snapshots::{SNAPSHOTS_FOLDER, is_past};
+use crate::threads::Try;
 
 const STATFS_UNIT_BYTES: u64 = 4096;
 /// A participant cannot ask how full the cluster is, and programs refuse to start on a disk that seems full.
@@ -54,11 +55,13 @@ impl KernelRequests {
         }
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
+        self.tree.catch_up_with_own_mount(&node, Some(request.thread), handle.is_some()).await;
         if handle.is_none() {
             self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;
-            self.tree.drop_unleased_pages_for(&node, request.thread).await;
             has_true_links = tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok();
+        } else if Some(node.state.lock()).is_some_and(|it| it.is_live() && !it.is_secured) {
+            self.tree.refresh(self.caller(request), &node).await?;
         }
         node.check_may_be_followed(handle, request.thread)?;
         let size = node.size_when_grown().await;
@@ -76,11 +79,7 @@ impl KernelRequests {
         let node = self.tree.node(ino)?;
         let set = async {
             match asked.size {
-                Some(size) if self.tree.door.is_visitor(request.thread) => {
-                    node.state.lock().shift_size(size);
-                    Ok(())
-                }
-                None if self.tree.door.is_visitor(request.thread) => Ok(()),
+                _ if self.tree.door.is_visitor(request.thread) => Ok(()),
                 // Whatever comes with it follows from the truncation.
                 Some(size) => self.set_size(request, &node, handle, size).await,
                 None => {
@@ -93,8 +92,13 @@ impl KernelRequests {
                 }
             }
         };
-        self.answer(request, set.await)?;
-        Ok(self.attributes(&self.tree.shown(&node)))
+        self.answer_with_retry(
+            request,
+            set.await,
+            if asked.size.is_some() { Try::SecondToWrite { appends: false } } else { Try::Second },
+        )?;
+        let (stat, told_size) = (self.tree.shown(&node), node.state.lock().told_size);
+        Ok(self.attributes(&Stat { size: told_size.unwrap_or(stat.size), ..stat }))
     }
 
     async fn set_size(

@@ -37,8 +37,8 @@ impl KernelRequests {
         flags: OpenFlags,
     ) -> Result<(KernelEntry, FileHandle)> {
         self.tree.threads.end_path(request.thread);
-        let file =
-            self.answer(request, self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await)?;
+        let file = self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await;
+        let file = self.answer_with_retry(request, file, second_try(opening(request, flags)))?;
         self.tree.note_if_log(&file.node, flags);
         Ok((self.entry(&file.node), file.handle))
     }
@@ -62,7 +62,8 @@ impl KernelRequests {
                 found => found?,
             };
             // The kernel takes the size in this answer unchecked, so a node that is in use must be opened in the usual way.
-            let is_unused = node.kind == Kind::File && node.state.lock().files.is_empty();
+            let is_written = tree.nodes.lock().writers_node(node.inode).is_some();
+            let is_unused = node.kind == Kind::File && node.state.lock().files.is_empty() && !is_written;
             let opened =
                 if is_unused { self.open_found(request, &tenant, &node, flags).await } else { Err(FuseError::STALE) };
             match opened.inspect_err(|_| tree.give_back(&node)) {
@@ -108,14 +109,13 @@ impl KernelRequests {
             self.answer(request, tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         }
         let opening = opening(request, flags);
-        let next = if opening.access.write && !opening.appends { Try::Second } else { Try::SecondAlone };
         let retry = tree.threads.end_path(thread);
         let is_as_tail = flags.0 & (O_ACCMODE | O_NONBLOCK) == O_RDONLY | O_NONBLOCK;
         if is_as_tail && opening.process.is_some_and(|process| tree.alerts_follower(&node, process)) {
             return Err(Errno::EAGAIN);
         }
         let file = tree.open(&tenant, &node, opening, retry).await;
-        let file = self.answer_with_retry(request, file, next)?;
+        let file = self.answer_with_retry(request, file, second_try(opening))?;
         self.check_fence(request, &file).await?;
         if file.access.write {
             tree.threads.note_opened(thread, file.handle);
@@ -168,7 +168,7 @@ impl KernelRequests {
         Ok(flushed.and(unlocked).and(file.check_may_write())?)
     }
 
-    pub async fn fsync(&self, ino: INodeNo, handle: FileHandle) -> Result<()> {
+    pub async fn fsync(&self, request: &Call, ino: INodeNo, handle: FileHandle) -> Result<()> {
         if is_past(ino.0) {
             return Ok(());
         }
@@ -181,6 +181,7 @@ impl KernelRequests {
             state.seal();
         }
         if handle == DOOR_HANDLE {
+            self.tree.door.await_release(request.thread).await;
             return Ok(());
         }
         let file = self.tree.file(handle)?;
@@ -211,6 +212,10 @@ impl KernelRequests {
         let (source, target) = (self.tree.file(source)?, self.tree.file(target)?);
         Ok(self.tree.copy(&source, start, (&target, request.thread), offset, length).await?)
     }
+}
+
+fn second_try(opening: Opening) -> Try {
+    if opening.access.write { Try::SecondToWrite { appends: opening.appends } } else { Try::SecondAlone }
 }
 
 fn opening(request: &Call, flags: OpenFlags) -> Opening {

@@ -97,7 +97,8 @@ impl KernelRequests {
     /// For the kernel's own use, which counts the links that are being removed until it has taken them off itself.
     fn kernels_stat(&self, node: &Node) -> Stat {
         let stat = self.tree.shown(node);
-        Stat { links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
+        let size = node.state.lock().told_size.unwrap_or(stat.size);
+        Stat { size, links: stat.links + node.unlinking.receiver_count() as u32, ..stat }
     }
 
     fn file_attr(&self, number: INodeNo, stat: &Stat) -> FileAttr {

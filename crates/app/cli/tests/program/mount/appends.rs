@@ -87,11 +87,11 @@ fn an_append_beside_anothers_lock_lands() {
 }
 
 #[test]
-fn a_truncation_through_an_outdated_descriptor_is_refused() {
+fn a_truncation_through_an_outdated_descriptor_empties_the_newest_version() {
     let program = r#"
-        print(attempt(open, f"/dev/fd/{overtaken('f')}", "w"), open("there/f").read())"#;
+        print(open(f"/dev/fd/{overtaken('f')}", "w").close(), repr(open("there/f").read()))"#;
     let Some(said) = said_by(program) else { return };
-    assert_eq!(said, "ESTALE other \n");
+    assert_eq!(said, "None ''\n");
 }
 
 /// A remount has the kernel drop the names that it does not need, as a shortage of memory does.
@@ -182,8 +182,8 @@ fn a_log_that_two_mounts_append_to_shows_only_whole_lines() {
                 with open(f"{mount}/log", "ab", 0) as file: file.write(line(n))
         def read():
             while not done.is_set():
-                with open("here/log", "rb", 0) as file: text = attempt(file.read)
-                for found in text.split(b"\n")[:-1] if text != "ESTALE" else []:
+                with open("here/log", "rb", 0) as file: text = file.read()
+                for found in text.split(b"\n")[:-1]:
                     assert found + b"\n" == line(int(found.split(b":")[0])), found
         open("here/log", "w").close()
         forks = multiprocessing.get_context("fork")

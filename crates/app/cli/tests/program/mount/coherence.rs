@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::fs::File;
-use std::io::ErrorKind::StaleNetworkFileHandle;
 use std::io::{IoSlice, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -25,7 +24,7 @@ impl Mapping {
     fn new(path: &Path, bytes: usize, writes: bool) -> Self {
         let file = File::options().read(true).write(writes).open(path).unwrap();
         if writes {
-            // Or else it would keep all other writers out.
+            // So it keeps its pages while others write.
             file.lock_shared().and_then(|()| file.unlock()).unwrap();
         }
         let access = if writes { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
@@ -87,10 +86,10 @@ fn overwrite(path: &Path, offset: u64, data: &[u8]) {
 }
 
 #[test]
-fn a_write_at_the_end_goes_to_the_true_end_or_is_refused() {
+fn a_write_at_the_end_goes_to_the_true_end() {
     let Some(cluster) = cluster(&[]) else { return };
     let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
-    for (appender, locks, lands) in [(&here, false, true), (&there, true, true), (&there, false, false)] {
+    for (appender, locks) in [(&here, false), (&there, true), (&there, false)] {
         cluster.put("/f", b"first,");
         let mut file = File::options().read(true).write(true).open(here.path("f")).unwrap();
         file.set_modified(SystemTime::now()).unwrap();
@@ -98,9 +97,8 @@ fn a_write_at_the_end_goes_to_the_true_end_or_is_refused() {
         if locks {
             file.lock().unwrap();
         }
-        let written = file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(b"mine")).and_then(|()| file.sync_all());
-        assert_eq!(written.map_err(|error| error.kind()), if lands { Ok(()) } else { Err(StaleNetworkFileHandle) });
-        assert_eq!(cluster.cat("/f"), if lands { &b"first,confirmed,mine"[..] } else { b"first,confirmed," });
+        file.seek(SeekFrom::End(0)).and_then(|_| file.write_all(b"mine")).and_then(|()| file.sync_all()).unwrap();
+        assert_eq!(cluster.cat("/f"), b"first,confirmed,mine");
     }
     cluster.put("/g", b"");
     let writers = [b"aa", b"bb"].map(|data| (File::options().write(true).open(here.path("g")).unwrap(), data));

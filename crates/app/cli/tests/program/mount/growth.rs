@@ -123,13 +123,16 @@ fn a_file_grows_for_all_though_a_living_thread_has_changed_its_mode() {
     assert_eq!((size_for_another(), file.metadata().unwrap().len()), (2, 2));
 }
 
-/// With another mount as the writer this is an open bug, `starved-mount-shows-zeros-in-a-growing-file`.
 #[test]
 fn a_growing_file_is_mapped_with_neither_zeros_nor_a_commit_missing() {
     let Some(cluster) = cluster(&[]) else { return };
-    let here = Mounted::new(&cluster, "here");
-    fs::write(here.path("f"), "x").unwrap();
-    let (mut file, committed) = (File::options().append(true).open(here.path("f")).unwrap(), AtomicU64::new(1));
+    let (here, there) = (Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there"));
+    [&here, &there].into_iter().for_each(|writer| map_while_it_grows(&here, writer));
+}
+
+fn map_while_it_grows(here: &Mounted, writer: &Mounted) {
+    fs::write(writer.path("f"), "x").unwrap();
+    let (mut file, committed) = (File::options().append(true).open(writer.path("f")).unwrap(), AtomicU64::new(1));
     let grow = || {
         for _ in 0..100 {
             file.write_all(&[b'x'; 128]).and_then(|()| file.sync_all()).unwrap();

@@ -157,23 +157,24 @@ async fn readers_keep_what_their_mount_has_committed_just_before_the_file_goes()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_writer_that_has_missed_an_append_is_refused_and_finds_no_hole_where_that_is() {
+async fn a_writer_that_has_missed_an_append_finds_no_hole_where_that_is() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let _mount = mount_with_rival(&cluster, false).await;
-    for change in ["os.pwrite, file, b'!', 6", "os.ftruncate, file, 7"] {
+    for (change, last) in [("os.pwrite(file, b'!', 6)", "!"), ("os.ftruncate(file, 7)", "\0")] {
         block_in_place(|| cluster.put("/f", b"old"));
         let program = format!(
             "
         file = os.open('mount/f', os.O_RDWR)
         subprocess.run(['pactfs', 'write', '--append', '/f'], input=b'new', check=True)
-        print(attempt({change}), os.pread(file, 9, 0), open('mount/f').read())"
+        {change}
+        print(os.pread(file, 9, 0).decode(), open('mount/f').read())"
         );
-        assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), "ESTALE b'old' oldnew\n");
+        assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, &program))), format!("oldnew{last} oldnew{last}\n"));
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_is_one_whose_lease_was_broken_while_it_heard_nothing() {
+async fn nor_does_one_whose_lease_was_broken_while_it_heard_nothing() {
     let Some(cluster) = block_in_place(|| cluster(&["python3"])) else { return };
     let (_mount, rival) = mount_with_rival(&cluster, false).await;
     block_in_place(|| cluster.put("/f", b"old"));
@@ -193,6 +194,8 @@ async fn so_is_one_whose_lease_was_broken_while_it_heard_nothing() {
         change.apply().await.unwrap();
         std::fs::create_dir(scratch.join("appended")).unwrap();
     });
-    assert_eq!(block_in_place(|| cluster.sh(&python(&cluster, program))), "ESTALE oldnew");
+    // Which it is depends on whether the mount hears of that before the write.
+    let said = block_in_place(|| cluster.sh(&python(&cluster, program)));
+    assert!(["ESTALE oldnew", "(1, None) oldnew!"].contains(&said.as_str()), "{said}");
     delaying.await.unwrap();
 }

@@ -13,20 +13,33 @@ const HELPERS: &str = r#"
             return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])"#;
 
 #[test]
-fn one_of_a_changed_file_gets_sigbus_though_it_follows_a_read_but_not_if_it_is_read_only() {
+fn one_of_a_changed_file_shows_the_newest_version_and_takes_stores_however_it_is_made() {
     let program = r#"
-        def look(file):
-            assert mmap.mmap(file, 1, prot=mmap.PROT_READ)[:] == b"0"
-        def read_and_store(file):
+        import ctypes
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        def mapped(file, rights):
+            "Python's own asks for the size first."
+            return ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(4), rights, mmap.MAP_SHARED, file, ctypes.c_long(0)))
+        def after_a_read(file):
+            assert os.read(file, 1) == b"2"
+            ctypes.memmove(mapped(file, 3).value + 3, b"1", 1)
+        def made_writable(file):
+            assert ctypes.string_at(start := mapped(file, 1), 1) == b"2"
+            libc.mprotect(start, ctypes.c_size_t(4), 3), ctypes.memmove(start.value + 3, b"1", 1)
+        def at_its_new_size(file):
             os.read(file, 1)
-            mmap.mmap(file, os.fstat(file).st_size)[0] = 1
-        def after_giving_way(use):
+            mmap.mmap(file, 0)[3:] = b"1" + b"." * 9000
+        def after_giving_way(use, more):
             file = os.open("here/f", os.O_RDWR)
-            open("there/f", "r+b", 0).write(b"2")
+            open("there/f", "r+b", 0).write(b"2..." + b"." * more)
             use(file)
-        print(*[ended(after_giving_way, use) for use in (look, read_and_store)])"#;
+        for use, more in (after_a_read, 0), (made_writable, 0), (at_its_new_size, 9000):
+            sh("printf .... | pactfs put - /f")
+            status = ended(after_giving_way, use, more)
+            print(status, open("here/f").read(4), flush=True)"#;
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
-    assert_eq!(said, "0 -7\n");
+    assert_eq!(said, "0 2..1\n".repeat(3));
 }
 
 #[test]
@@ -70,7 +83,7 @@ fn a_look_does_not_wait_for_a_lock_holder_that_goes_on_writing() {
 
 /// As a second connection of SQLite's does, if the first maps the database.
 #[test]
-fn a_process_that_maps_under_locks_reads_by_a_new_descriptor_without_the_lease() {
+fn a_process_that_maps_under_locks_reads_the_newest_version_by_a_new_descriptor() {
     let program = r#"
         fcntl.flock(first := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH)
         pages = mmap.mmap(first, 1, prot=mmap.PROT_READ)
@@ -81,5 +94,5 @@ fn a_process_that_maps_under_locks_reads_by_a_new_descriptor_without_the_lease()
             other.write(b"1")
         print(attempt(os.read, second, 1))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "b'0'\n");
+    assert_eq!(said, "b'1'\n");
 }

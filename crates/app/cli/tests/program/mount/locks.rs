@@ -187,7 +187,7 @@ fn an_unlock_fails_if_its_writes_were_lost_even_when_another_has_noticed_first()
 }
 
 #[test]
-fn a_reader_that_has_lost_its_lock_keeps_its_version_until_it_locks_again() {
+fn a_reader_that_has_lost_its_lock_keeps_its_version_until_the_file_is_locked_again() {
     let program = r#"
         import signal
         readers = {}
@@ -210,47 +210,24 @@ fn a_reader_that_has_lost_its_lock_keeps_its_version_until_it_locks_again() {
         for reader, lock in readers.items():
             print(os.pread(reader, 3, 0), lock(reader, fcntl.LOCK_SH), os.pread(reader, 3, 0))"#;
     let Some(said) = said_by(program) else { return };
-    assert_eq!(said, format!("ENOLCK EAGAIN\nENOLCK new\n{}", "b'old' None b'new'\n".repeat(2)));
+    assert_eq!(said, "ENOLCK None\nENOLCK new\nb'new' None b'new'\nb'old' None b'new'\n");
 }
 
 #[test]
-fn a_reader_that_takes_no_lock_keeps_its_version_and_the_lock_waits() {
+fn a_lock_does_not_wait_for_a_reader_of_the_same_version_and_brings_it_along() {
     let program = r#"
-        import concurrent.futures
-        for ending in os.close, lambda reader: fcntl.flock(reader, fcntl.LOCK_SH):
-            open("there/f", "wb").write(b"A" * 2**20)
-            reader, locker = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_RDONLY)
-            read = os.read(reader, 2**19)
-            open("there/f", "wb").write(b"B" * 2**20)
-            print(attempt(fcntl.flock, locker, fcntl.LOCK_SH | fcntl.LOCK_NB))
-            for folder in "here", "there":
-                fcntl.flock(open(f"{folder}/f"), fcntl.LOCK_EX)
-            waiter = concurrent.futures.ThreadPoolExecutor().submit(fcntl.flock, locker, fcntl.LOCK_SH)
-            print(bytes(set(read + os.read(reader, 2**19))), waiter.done())
-            ending(reader)
-            print(waiter.result(), os.read(locker, 1))
-            os.close(locker)"#;
+        open("there/f", "wb").write(b"A" * 2**20)
+        reader, locker = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_RDONLY)
+        os.read(reader, 2**19)
+        open("there/f", "wb").write(b"B" * 2**20)
+        print(os.pread(reader, 1, 0), fcntl.flock(locker, fcntl.LOCK_SH | fcntl.LOCK_NB))
+        print(*[bytes(set(os.pread(it, 2**20, 0))) for it in (locker, reader)])"#;
     let Some(said) = said_by(program) else { return };
-    assert_eq!(said, "EAGAIN\nb'A' False\nNone b'B'\n".repeat(2));
+    assert_eq!(said, "b'A' None\nb'B' b'B'\n");
 }
 
 #[test]
-fn a_lock_that_a_reader_holds_back_fails_in_the_end_and_leaves_the_one_that_it_was_to_replace() {
-    let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::with_flags(&cluster, "here", &["--timeout", "5s"]), Mounted::new(&cluster, "there")];
-    cluster.put("/f", b"old");
-    let program = r#"
-        fcntl.lockf(locker := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH)
-        reader = subprocess.Popen("exec 3< here/f; echo; read _; cat <&3", shell=True, stdin=-1, stdout=-1)
-        reader.stdout.readline()
-        open("there/f", "w").write("new")
-        print(attempt(fcntl.lockf, locker, fcntl.LOCK_EX), reader.communicate()[0])
-        print(*[attempt(fcntl.lockf, open("there/f", "r+"), how | fcntl.LOCK_NB) for how in (fcntl.LOCK_EX, fcntl.LOCK_SH)])"#;
-    assert_eq!(cluster.sh(&python(&cluster, program)), "ESTALE b'old'\nEAGAIN None\n");
-}
-
-#[test]
-fn a_reader_whose_bytes_would_not_change_is_in_no_locks_way() {
+fn a_reader_sees_the_growth_that_anothers_lock_brings() {
     let program = r#"
         for name, before, mode in ("empty", "", "w"), ("log", "old,", "a"):
             open(f"there/{name}", "w").write(before)
@@ -280,35 +257,7 @@ fn an_fcntl_lock_brings_every_sqlite_connection_of_its_process_up_to_date() {
 }
 
 #[test]
-fn of_two_writers_that_hold_each_others_locks_back_one_is_overtaken_and_is_told() {
-    let program = r#"
-        def rewrite(text):
-            for name in "fg":
-                open(f"there/{name}", "w").write(text)
-        rewrite("old")
-        child = """if True:
-            import fcntl, os, sys
-            wanted, held = (os.open(f"here/{name}", os.O_RDWR) for name in sys.argv[1])
-            print(flush=True), input()
-            fcntl.flock(wanted, fcntl.LOCK_EX)
-            print(os.read(wanted, 9).decode(), flush=True), input()
-            try: os.fsync(held)
-            except OSError as error: print(error.strerror)"""
-        children = [subprocess.Popen([sys.executable, "-c", child, names], stdin=-1, stdout=-1, bufsize=0) for names in ("fg", "gf")]
-        [child.stdout.readline() for child in children]
-        rewrite("new")
-        [child.stdin.write(b"\n") for child in children]
-        import select
-        first = select.select([child.stdout for child in children], [], [])[0][0]
-        children.sort(key=lambda child: child.stdout != first)
-        said = [child.communicate(b"\n")[0].decode() for child in children]
-        print(said[0][:3], said[1], end="")"#;
-    let Some(said) = said_by(program) else { return };
-    assert_eq!(said, "new new\nStale file handle\n");
-}
-
-#[test]
-fn two_descriptors_that_locks_have_brought_to_one_version_lose_no_accepted_write() {
+fn two_descriptors_that_opened_different_versions_write_under_their_locks() {
     let program = r#"
         older = os.open("here/f", os.O_RDWR)
         open("there/f", "w").write("....")
@@ -319,5 +268,5 @@ fn two_descriptors_that_locks_have_brought_to_one_version_lose_no_accepted_write
         os.pwrite(older, b"O", 1), os.close(older), os.close(newer)
         print(open("there/f").read())"#;
     let Some(said) = said_by(program) else { return };
-    assert_eq!(said, "1 ESTALE\nNO..\n");
+    assert_eq!(said, "1 1\nNO..\n");
 }

@@ -3,22 +3,22 @@
 use super::said_on_two_mounts;
 
 #[test]
-fn a_writable_mapping_keeps_the_lease_even_if_a_child_has_made_it() {
+fn an_idle_mapping_gives_way_and_loses_no_store_even_if_a_child_has_made_it() {
     let program = r#"
+        sh("printf ... > there/f")
         file = os.open("there/f", os.O_RDWR)
-        mapper = f"import mmap; pages = mmap.mmap({file}, 1); print(flush=True); input(); pages[:] = b'1'; pages.flush()"
+        mapper = f"import mmap; pages = mmap.mmap({file}, 3); pages[:1] = b'1'; print(flush=True); input(); pages[2:] = b'3'; pages.flush()"
         child = subprocess.Popen([sys.executable, "-c", mapper], pass_fds=[file], stdin=-1, stdout=-1)
         child.stdout.readline()
-        print(attempt(lambda: open("here/f", "r+b", 0).write(b"2")))
+        sh("printf 2 | pactfs write --offset 1 /f")
         child.communicate(b"\n")
-        os.close(file)
         print(child.returncode, open("here/f").read())"#;
-    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
-    assert_eq!(said, "EBUSY\n0 1\n");
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0 123\n");
 }
 
 #[test]
-fn a_mapping_that_is_made_after_another_has_written_takes_no_store() {
+fn a_mapping_that_is_made_after_another_has_written_takes_stores() {
     let program = r#"
         for change in "", "printf 2 >&3":
             os.read(file := os.open("here/f", os.O_RDWR), 1)
@@ -28,7 +28,7 @@ fn a_mapping_that_is_made_after_another_has_written_takes_no_store() {
             attempt(os.close, file)
             print(open("there/f").read())"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "0\n1\n-7\n2\n");
+    assert_eq!(said, "0\n1\n0\n1\n");
 }
 
 #[test]
@@ -128,55 +128,17 @@ fn a_name_that_is_trusted_misdirects_no_change() {
 }
 
 #[test]
-fn a_mapping_keeps_the_lease_if_an_orphan_has_it_or_it_could_be_made_writable() {
+fn a_reader_keeps_its_version_unless_it_shares_that_with_a_writer() {
     let program = r#"
-        def write():
-            return attempt(lambda: open("here/f", "r+b", 0).write(b"2"))
-        with open("there/f", "r+b") as file, mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ):
-            print(write(), flush=True)
-        with open("there/f", "r+b") as file, mmap.mmap(file.fileno(), 1):
-            ended, living = os.pipe()
-            if not os.fork():
-                os.fork() or os.close(living) or os.read(ended, 1)
-                os._exit(0)
-            os.wait()
-        print(write())"#;
-    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
-    assert_eq!(said, "EBUSY\nEBUSY\n");
-}
-
-/// If the search ends before the second open, that gets the other's version, which is as good.
-#[test]
-fn a_mapping_keeps_the_lease_if_its_file_is_opened_during_a_search_for_mappings() {
-    let program = r#"
-        import time
-        slow_to_search = """if True:
-            import mmap, os
-            # Otherwise its parent would be searched too, as a possible orphan of its.
-            open("/proc/self/comm", "w").write("idler")
-            many = [mmap.mmap(-1, 1) for _ in range(30000)]
-            for _ in range(12):
-                os.fork() or os._exit(len(os.read(0, 1)))
-            idle = open("there/f", "r+b")
-            print(flush=True), os.read(0, 1)"""
-        idler = subprocess.Popen([sys.executable, "-c", slow_to_search], stdin=-1, stdout=-1)
-        idler.stdout.readline()
-        writer = subprocess.Popen("printf 2 1<> here/f", shell=True)
-        time.sleep(0.5)
-        pages = mmap.mmap(os.open("there/f", os.O_RDWR), 1)
-        print((writer.wait() == 0) == (pages[:] == b"2"))
-        idler.communicate()"#;
-    let Some(said) = said_on_two_mounts(&["--timeout", "5s"], program) else { return };
-    assert_eq!(said, "True\n");
-}
-
-#[test]
-fn a_mapping_of_a_read_only_descriptor_keeps_no_lease() {
-    let program = r#"
-        idle, pages = os.open("there/f", os.O_RDWR), mmap.mmap(os.open("there/f", os.O_RDONLY), 1, prot=mmap.PROT_READ)
-        print(attempt(lambda: open("here/f", "r+b", 0).write(b"1")), pages[:])"#;
+        def mapped():
+            return mmap.mmap(os.open("there/f", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+        idle, sharing = os.open("there/f", os.O_RDWR), mapped()
+        open("here/f", "r+b", 0).write(b"1")
+        apart = mapped()
+        open("here/f", "r+b", 0).write(b"2")
+        print(sharing[:], apart[:])"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "1 b'0'\n");
+    assert_eq!(said, "b'2' b'1'\n");
 }
 
 #[test]
@@ -304,4 +266,17 @@ fn a_log_that_has_lost_an_append_can_be_synced_after_the_next() {
         print(attempt(os.fsync, open("here/f")))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "EDQUOT\nNone\n");
+}
+
+#[test]
+fn a_failed_close_gives_up_its_appends_beside_an_idle_writer_in_place_which_then_goes_on() {
+    let program = r#"
+        idle = os.open("here/f", os.O_RDWR)
+        sh("for node in dn{1..4}; do pactfs cluster kill --dir cluster $node; done")
+        os.write(log := os.open("here/f", os.O_WRONLY | os.O_APPEND), b"lost")
+        print(attempt(os.close, log))
+        sh("for node in dn{1..4}; do pactfs cluster start --dir cluster $node; done; echo | pactfs put - /back")
+        print(os.pread(idle, 9, 0), os.pwrite(idle, b"1", 1), os.close(idle), open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&["--timeout", "10s"], program) else { return };
+    assert_eq!(said, "EIO\nb'0' 1 None 01\n");
 }

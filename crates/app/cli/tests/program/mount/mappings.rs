@@ -3,7 +3,7 @@
 use super::{Mounted, cluster, python};
 use crate::support::random_bytes;
 
-/// `mapped` gives a mapping whose page is in the kernel's cache. After `give_way` a descriptor's mappings do not keep the lease.
+/// `mapped` gives a mapping whose page is in the kernel's cache. After `give_way` a descriptor has taken a lock, and keeps its pages while others write.
 /// `freeze` returns when all of a process's threads have stopped.
 const HELPERS: &str = r#"
         import ctypes, glob, signal
@@ -68,9 +68,8 @@ fn a_store_to_a_version_that_another_has_replaced_is_refused_unless_a_lock_was_t
     cluster.sh(&python(&cluster, &format!("{HELPERS}{program}")));
 }
 
-/// The first lock brings an older node up to the same version, and the next open gives that one the lease.
 #[test]
-fn a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version() {
+fn descriptors_that_opened_different_versions_share_their_stores_and_writes() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     cluster.put("/f", b"AAAA");
@@ -83,12 +82,12 @@ fn a_store_under_a_lock_does_not_wait_for_an_idle_descriptor_of_the_same_version
         idle = os.open("here/f", os.O_RDWR)
         fcntl.flock(newer, fcntl.LOCK_EX)
         pages[1:2] = b"C"
-        print(attempt(pages.flush), attempt(os.pwrite, idle, b"!", 2), open("here/f").read(), open("there/f").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "None ESTALE BCAA BCAA\n");
+        print(attempt(pages.flush), attempt(os.pwrite, idle, b"!", 2), os.fsync(idle), pages[:], open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "None 1 None b'BC!A' BC!A\n");
 }
 
 #[test]
-fn a_store_to_an_outdated_version_does_not_cost_the_newest_its_lease() {
+fn an_open_for_writing_brings_older_mappings_up_to_date() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let _mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
     cluster.put("/f", b"....");
@@ -100,10 +99,9 @@ fn a_store_to_an_outdated_version_does_not_cost_the_newest_its_lease() {
         print(attempt(older.flush))
         open("there/f", "a").write("2")
         print(attempt(newer.flush), open("there/f").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "ESTALE\nNone 1.N.2\n");
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "None\nNone 1ON.2\n");
 }
 
-/// The other waits until the mapping has been idle for long enough, so the cases run side by side.
 #[test]
 fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
     let Some(cluster) = cluster(&["python3"]) else { return };
@@ -123,21 +121,25 @@ fn a_store_that_was_not_synced_comes_before_anothers_later_write() {
 }
 
 #[test]
-fn a_second_writer_in_place_is_busy_for_as_long_as_the_first_goes_on() {
+fn writers_in_place_take_turns_but_one_that_writes_under_a_lock_keeps_the_others_out() {
     let Some(cluster) = cluster(&["python3"]) else { return };
-    let _mounted = [Mounted::new(&cluster, "here"), Mounted::with_flags(&cluster, "there", &["--timeout", "2s"])];
+    let _mounted = ["here", "there"].map(|name| Mounted::new(&cluster, name));
+    let _hasty = Mounted::with_flags(&cluster, "hasty", &["--timeout", "2s"]);
     let program = r#"
         with open("here/f", "wb", 0) as file:
             file.write(b"first")
-            print(attempt(overwrite, "f", 0, b"X"), attempt(os.truncate, "there/f", 1))
+            overwrite("f", 0, b"F")
             file.write(b",more")
-        overwrite("f", 0, b"F")
-        print(open("here/f").read())"#;
-    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "EBUSY EBUSY\nFirst,more\n");
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.write(b"!")
+            waiter = subprocess.Popen("printf X 1<> hasty/f", shell=True, stderr=-1)
+            while waiter.poll() is None:
+                os.pwrite(file.fileno(), b"!", 10), time.sleep(0.01)
+        print(waiter.returncode, open("there/f").read())"#;
+    assert_eq!(cluster.sh(&python(&cluster, &format!("{HELPERS}{program}"))), "1 First,more!\n");
 }
 
 /// Each mount commits to a file that the other has stored to, while renames and the removal of a link queue up behind that.
-/// A round lasts until a mapping has been idle for long enough, so several pairs of files run side by side.
 #[test]
 fn two_mounts_that_rename_and_remove_do_not_wait_for_each_others_leases() {
     let Some(cluster) = cluster(&["python3"]) else { return };

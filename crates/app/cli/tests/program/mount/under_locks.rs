@@ -166,7 +166,7 @@ fn a_log_that_has_been_removed_fails_no_commit_of_sqlites() {
 }
 
 #[test]
-fn a_wal_connection_that_shares_no_pages_with_the_others_is_refused() {
+fn an_early_wal_connection_joins_the_others_and_one_that_has_lost_its_locks_is_refused() {
     let program = r#"
         import sqlite3
         def tried(db):
@@ -181,7 +181,6 @@ fn a_wal_connection_that_shares_no_pages_with_the_others_is_refused() {
         other = connected("here", "insert into rows values (1)")
         print(tried(early), early.close(), tried(late := sqlite3.connect("here/db")))
         other.communicate()
-        # Nor does one go on that has lost its locks.
         waiter = subprocess.Popen(["sh", "-c", 'read _; flock there/f "$@"', "sh", sys.executable, "-c", connect, "there/db", "delete from rows"], stdin=-1, stdout=-1)
         fcntl.flock(held := open("here/f"), fcntl.LOCK_SH)
         os.kill(HERE, signal.SIGSTOP)
@@ -191,7 +190,7 @@ fn a_wal_connection_that_shares_no_pages_with_the_others_is_refused() {
             os.kill(HERE, signal.SIGCONT)
         print(waiter.returncode, tried(late), tried(late))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "refused None [(1,)]\n0 refused refused\n");
+    assert_eq!(said, "[(1,)] None [(1,)]\n0 refused refused\n");
 }
 
 #[test]
@@ -294,17 +293,14 @@ fn a_program_writes_over_its_own_bytes_that_committed_while_its_conversion_waite
 }
 
 #[test]
-fn a_converted_lock_lets_nothing_be_undone_that_was_written_beneath_it() {
+fn a_converted_lock_shows_what_was_written_beneath_it_and_lets_that_be_overwritten() {
     let program = r#"
-        open("here/f", "w").write("...0")
-        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
-        sh("printf 5 | pactfs write --offset 3 /f")
-        fcntl.lockf(file, fcntl.LOCK_EX, 1)
-        print(attempt(os.pwrite, file, b"1", 3), attempt(os.ftruncate, file, 2), attempt(os.pwrite, file, b"ab", 0))
-        fcntl.lockf(file, fcntl.LOCK_UN, 1), fcntl.lockf(file, fcntl.LOCK_EX, 1)
-        print(os.pread(file, 4, 0), attempt(os.pwrite, file, b"6", 3))"#;
+        fcntl.flock(spool := open("here/f", "a+b", 0), fcntl.LOCK_SH)
+        sh("printf 2 >> there/f")
+        fcntl.flock(spool, fcntl.LOCK_EX)
+        print(os.pread(spool.fileno(), 9, 0), spool.truncate(0), spool.close(), repr(open("there/f").read()))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "ESTALE ESTALE 2\nb'ab.5' 1\n");
+    assert_eq!(said, "b'02' 0 None ''\n");
 }
 
 #[test]
@@ -404,24 +400,6 @@ fn a_wal_database_confirms_no_row_whose_last_frame_is_refused_after_the_kernel_h
 }
 
 #[test]
-fn a_converted_lock_undoes_nothing_that_only_the_kernel_has_read_again() {
-    let program = r#"
-        for reads in False, True:
-            fcntl.flock(spool := open("here/f", "a+b", 0), fcntl.LOCK_SH)
-            sh("printf 2 >> there/f")
-            fcntl.flock(spool, fcntl.LOCK_EX)
-            print(reads and os.pread(spool.fileno(), 1, 0), attempt(spool.truncate, 0))
-            spool.close()
-        sh("printf ...0 > here/f")
-        fcntl.lockf(file := os.open("here/f", os.O_RDWR), fcntl.LOCK_SH, 1)
-        sh("printf 5 | pactfs write --offset 3 /f")
-        fcntl.lockf(file, fcntl.LOCK_EX, 1)
-        print(os.pread(file, 1, 0), attempt(os.pwrite, file, b"1", 3))"#;
-    let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "False ESTALE\nb'0' ESTALE\nb'.' ESTALE\n");
-}
-
-#[test]
 fn an_unlock_fails_if_a_file_that_was_written_under_it_has_been_replaced() {
     let program = r#"
         sh("mkdir here/d; touch here/d/f")
@@ -447,4 +425,22 @@ fn a_lock_files_holder_does_not_miss_appends_beside_an_uncommitted_one() {
         print(attempt(os.pread, ledger.fileno(), 9, 0) in ("ESTALE", b"0#1"), ledger.close(), *sorted(open("there/f").read()))"##;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "True None # 0 1\n");
+}
+
+#[test]
+fn a_wal_database_takes_new_connections_beside_an_old_one_after_a_refused_commit() {
+    let program = r#"
+        import sqlite3
+        def fails(statement):
+            program = "import sqlite3, sys; sqlite3.connect('here/q/db').executescript(sys.argv[1])"
+            return subprocess.run([sys.executable, "-c", program, statement], stderr=-1).returncode != 0
+        sh("mkdir here/q; pactfs quota set --folder /q --bytes 1MiB")
+        idle = sqlite3.connect("here/q/db")
+        idle.executescript("pragma journal_mode = wal; create table t (b)")
+        print(fails("insert into t values (randomblob(2000000))"))
+        sh("pactfs quota set --folder /q --bytes none")
+        print(fails("insert into t values (1)"), *idle.execute("select * from t"), idle.close())
+        print(*sqlite3.connect("there/q/db").execute("select * from t"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True\nFalse (1,) None\n(1,)\n");
 }

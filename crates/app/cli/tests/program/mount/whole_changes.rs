@@ -21,13 +21,10 @@ fn large_appends_side_by_side_stay_whole() {
 }
 
 #[test]
-fn a_reader_beside_an_appender_follows_others_or_is_told_that_it_cannot() {
+fn an_appender_that_also_reads_is_told_if_it_has_been_misled() {
     let program = r#"
-        reader, own = os.open("here/f", os.O_RDONLY), open("here/f", "ab", 0)
-        open("there/f", "a").write("1")
-        deadline = time.monotonic() + 60
-        while os.pread(reader, 9, 0) != b"01":
-            assert time.monotonic() < deadline
+        reader = (own := open("here/f", "a+b", 0)).fileno()
+        os.pread(reader, 1, 0)
         while not open("there/f").read().endswith("23"):
             own.write(b"3")
             open("there/f", "a").write("2")

@@ -1,0 +1,222 @@
+//! The kernel's pages of a [live](crate::live) node: when it may have them, and how they are taken away.
+//!
+//! A store to a mapped page sends no request, and cannot be refused. So a live node has pages only while its mount holds the
+//! file's lease. A `READ` waits for the lease, and all pages are written back and dropped before that is returned.
+//!
+//! The kernel keeps a page locked until its `READ` is answered, and the door's purge waits at each locked page, in ascending
+//! order. So a `READ` that we hold can stop the purge. We then answer the highest, which the purge cannot have passed, and
+//! afterwards check that its pages have gone. `FUSE_NOTIFY_INVAL_INODE` could skip such pages, but a process that is killed
+//! during that call waits for its own answer for good.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use rangemap::RangeSet;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::door::Errand;
+use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
+use crate::nodes::Node;
+use crate::open_file::OpenFile;
+use crate::state::State;
+use crate::tree::Tree;
+
+/// How long a purge may seem to stand still before a held `READ` is answered. It doubles with each round, since on a busy machine
+/// the purge may only have been slow.
+const STALL_TIMES: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(64);
+const LOOK_GAP: Duration = Duration::from_millis(1);
+const SIZE_LOOK_GAPS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Pages {
+    /// Whether the kernel may have any.
+    pub are_cached: bool,
+    /// Whether a `READ` has been answered since they were last dropped. A page that was only written is seldom mapped.
+    pub are_read: bool,
+    /// How many callers are dropping them. Meanwhile every `READ` is held.
+    droppers: usize,
+    /// The `READ`s that wait, by offset and tick, each with its end and a way to have it answered at once.
+    held: BTreeMap<(u64, u64), (u64, oneshot::Sender<()>)>,
+    /// What has been answered during this purge, and is not yet known to have been dropped again.
+    answered: RangeSet<u64>,
+    /// While the pages of an earlier version are being dropped: the ranges that have been read from this one.
+    pub fresh: Option<RangeSet<u64>>,
+}
+
+impl Pages {
+    /// The kernel asks only for pages that it lacks.
+    pub fn note_missing(&mut self, range: Range<u64>) {
+        self.answered.remove(range);
+    }
+
+    pub fn note_read(&mut self, range: Range<u64>) {
+        (self.are_cached, self.are_read) = (true, true);
+        self.fresh.iter_mut().for_each(|fresh| fresh.insert(range.clone()));
+    }
+
+    /// Whether pages that are written back from here may be of an earlier version.
+    pub fn may_be_outdated(&self, range: &Range<u64>) -> bool {
+        self.fresh.as_ref().is_some_and(|fresh| fresh.gaps(range).next().is_some())
+    }
+
+    fn answer_highest(&mut self) {
+        if let Some(((start, _), (end, answer))) = self.held.pop_last() {
+            self.answered.insert(start..end);
+            _ = answer.send(());
+        }
+    }
+}
+
+/// While it lasts a node gets no page.
+pub struct Emptied<'n>(&'n Node);
+
+impl Drop for Emptied<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().pages.droppers -= 1;
+    }
+}
+
+impl State {
+    /// Takes a `READ` that need not wait.
+    fn admit_read(&mut self, range: &Range<u64>, goes_unleased: bool) -> bool {
+        let is_admitted = self.pages.droppers == 0 && (self.is_secured || !self.is_live() || goes_unleased);
+        if is_admitted {
+            self.pages.note_read(range.clone());
+            self.note_used();
+        }
+        is_admitted
+    }
+}
+
+impl Tree {
+    /// Call this before a `READ` is answered. One that `is_direct` fills no page.
+    pub async fn await_right_to_read(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        range: Range<u64>,
+        is_direct: bool,
+    ) -> Result<()> {
+        let node = &file.node;
+        let (key, answer) = {
+            let state = &mut *node.state.lock();
+            if !is_direct {
+                state.pages.note_missing(range.clone());
+            }
+            if state.admit_read(&range, self.is_transaction) {
+                return Ok(());
+            }
+            let (key, (sender, answer)) = ((range.start, self.tick()), oneshot::channel());
+            if !is_direct {
+                state.pages.held.insert(key, (range.end, sender));
+            }
+            (key, answer)
+        };
+        let admitted = tokio::select! {
+            biased;
+            Ok(()) = answer => {
+                node.state.lock().pages.note_read(range.clone());
+                Ok(())
+            }
+            admitted = self.secure_for_read(node, &range) => admitted,
+        };
+        node.state.lock().pages.held.remove(&key);
+        admitted
+    }
+
+    /// It may be dropped at any time.
+    async fn secure_for_read(self: &Arc<Self>, node: &Arc<Node>, range: &Range<u64>) -> Result<()> {
+        let mut goes_unleased = false;
+        while !node.state.lock().admit_read(range, goes_unleased) {
+            let writer = node.state.lock().live_writer().filter(|_| !goes_unleased);
+            let Some(writer) = writer.filter(|_| !node.state.lock().is_secured).and_then(|it| self.file(it).ok())
+            else {
+                sleep(LOOK_GAP).await;
+                continue;
+            };
+            let tree = self.clone();
+            let secured =
+                tokio::spawn(async move { tree.secure(&writer, Occasion::Read).await.map(|it| it.is_secured) });
+            match secured.await.unwrap_or(Err(FuseError::IO)) {
+                Ok(is_secured) => goes_unleased = !is_secured,
+                // It stays with its version, and a store to that will be refused. Its writer may also have been revoked.
+                Err(FuseError::STALE | FuseError(fuser::Errno::EACCES)) => goes_unleased = true,
+                Err(_) if node.state.lock().loss.is_some() => {}
+                Err(fault) => return Err(fault),
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the kernel write back and drop all pages of a secured node. Call this with the kernel's lock on it, since a `write`
+    /// makes pages unasked.
+    pub async fn drop_pages<'n>(&self, node: &'n Node) -> io::Result<Emptied<'n>> {
+        node.state.lock().pages.droppers += 1;
+        let (emptied, began, mut stall_time) = (Emptied(node), Instant::now(), STALL_TIMES.start);
+        while began.elapsed() < self.timeout / 4 {
+            node.state.lock().pages.answered.clear();
+            let mut purge = pin!(self.door.visit(node, Errand::Purge));
+            loop {
+                match timeout(stall_time, &mut purge).await {
+                    Ok(purged) => break purged?,
+                    Err(_) => node.state.lock().pages.answer_highest(),
+                }
+            }
+            if self.have_answered_pages_gone(node, stall_time).await? {
+                let pages = &mut node.state.lock().pages;
+                (pages.are_cached, pages.are_read) = (false, false);
+                return Ok(emptied);
+            }
+            stall_time = STALL_TIMES.end.min(2 * stall_time);
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// Has the kernel ask for a node's size until it has that, or a smaller one if that `may_be_less`. It ignores an answer that
+    /// another has overtaken, or that comes during a write.
+    pub async fn await_kernels_size(&self, node: &Node, may_be_less: bool) -> io::Result<()> {
+        let (began, mut gap, size) = (Instant::now(), SIZE_LOOK_GAPS.start, || node.state.lock().stat.size);
+        loop {
+            let (before, known) = (size(), Arc::new(AtomicU64::default()));
+            // The visit that gives it a new size then waits for the last pages, which a `READ` of our caller's may have locked.
+            if let Ok(asked) =
+                timeout(SIZE_LOOK_GAPS.end + 8 * gap, self.door.visit(node, Errand::AskSize(known.clone()))).await
+            {
+                let (known, after) = (asked.map(|()| known.load(Ordering::SeqCst))?, size());
+                if known <= before.max(after) && (may_be_less || known >= before.min(after)) {
+                    return Ok(());
+                }
+            }
+            if began.elapsed() > self.timeout || node.state.lock().loss.is_some() {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            sleep(gap).await;
+            gap = SIZE_LOOK_GAPS.end.min(2 * gap);
+        }
+    }
+
+    /// The door asks the kernel to read them ahead, and a `READ` then comes for each that it lacks.
+    async fn have_answered_pages_gone(&self, node: &Node, patience: Duration) -> io::Result<bool> {
+        let unproved = || {
+            let state = &mut *node.state.lock();
+            let end = state.stat.size.next_multiple_of(rustix::param::page_size() as u64);
+            state.pages.note_missing(end..u64::MAX);
+            Vec::from_iter(state.pages.answered.iter().cloned())
+        };
+        let ranges = unproved();
+        if !ranges.is_empty() {
+            self.door.visit(node, Errand::ReadAhead(ranges)).await?;
+        }
+        let began = Instant::now();
+        while !unproved().is_empty() && began.elapsed() < patience {
+            sleep(LOOK_GAP).await;
+        }
+        Ok(unproved().is_empty())
+    }
+}
