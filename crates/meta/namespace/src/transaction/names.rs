@@ -188,8 +188,8 @@ impl Transaction {
         }
         if was_kept && moved.kind == Kind::Dir {
             self.revive(moved.inode)?;
-        } else if was_kept {
-            // It may gain a link by this, which its row must record.
+        } else if was_kept || (moved.kind != Kind::Dir && !self.made(moved.inode)) {
+            // Its ctime tells an incremental `tar` that the name has other bytes. One that was kept may also gain a link by this.
             self.writes.touch(moved);
         }
         if moved.kind == Kind::Dir && source.folder_id() != target.folder_id() {

@@ -86,3 +86,14 @@ fn a_small_troubled_night_of_real_programs_publishes_what_they_leave_on_local_fi
     cluster.sh(r#"sed -Ei 's/(chr1.vcf":)[0-9]+/\10/' answers.json"#);
     cluster.sh(&format!("! pactfs {night} 2> complaint; grep 'chr1.vcf is missing, or differs' complaint"));
 }
+
+#[test]
+fn an_incremental_tar_takes_a_file_that_was_renamed_over_another() {
+    let Some(cluster) = super::cluster(&["tar"]) else { return };
+    let _mounted = super::Mounted::new(&cluster, "mount");
+    // `tar` compares a file's times with a clock that lags by a tick.
+    let script = "mkdir mount/w restored; echo old > mount/w/result; echo new > mount/w/draft; sleep 0.1
+        tar -C mount -g $PWD/seen -cf full.tar w; mv mount/w/draft mount/w/result; tar -C mount -g $PWD/seen -cf next.tar w
+        for archive in full next; do tar -C restored -g /dev/null -xf $archive.tar; done; cat restored/w/*";
+    assert_eq!(cluster.sh(script), "new\n");
+}
