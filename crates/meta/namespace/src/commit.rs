@@ -24,14 +24,13 @@ use crate::rows::{DirEntry, Inode, InodeActivity, add};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{Block, NewBlock, References};
 use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
+use crate::sequencer::compaction::FRAGMENTS_MAX;
 use crate::sequencer::deferred_work::DeferredWork;
 use crate::sequencer::prepared::BuiltRows;
 use crate::sequencer::totals::Totalling;
 use crate::transaction::census::Census;
 use crate::transaction::{FileEdits, Merge, Patch, RowHash, Touch, Transaction};
 
-/// A file is queued for compaction each time it gains this many fragments.
-const FRAGMENTS_MAX: u32 = 32;
 /// The most extents that one commit may replace, and the most of its loans that it may go through. Every other commit waits
 /// for that work. A commit that overwrites more stores a patch, if the format has them.
 const EXTENTS_REPLACED_MAX: usize = 200_000;
@@ -372,7 +371,7 @@ impl Draft {
         shape.size = patch.size_over(old.size);
         let mut fragments = staged.map_or(remnants, |staged| staged.fragments);
         for extent in patch.extents().chain(borrowed.iter().copied()) {
-            fragments = fragments.saturating_add(extent.is_fragment().into());
+            fragments = fragments.saturating_add(self.weight_of(&extent, coding));
             self.add_extent(file, &shape, ExtentRow { extent, copies, version: self.position(), coding }, references);
         }
         self.note_new_base(file, old, shape);

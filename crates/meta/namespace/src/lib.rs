@@ -53,7 +53,7 @@ pub use rows::snapshot::Snapshot;
 pub use rows::view::{ReadView, Rows};
 pub use schedules::SnapshotAges;
 pub use sequencer::blocks::{Adoption, Block, Copies, NewBlock};
-pub use sequencer::compaction::{CompactionPlan, ExtentRun, Fragmented, Holes};
+pub use sequencer::compaction::{CODED_SHARE, CompactionPlan, ExtentRun, Fragmented, Holes};
 pub use sequencer::folding::{FoldStep, Gathering, PatchedFile};
 pub use sequencer::garbage::Garbage;
 pub use sequencer::{Draft, Sequencer, Thresholds};

@@ -55,7 +55,7 @@ impl Draft {
         let (shape, (copies, coding)) = (Shape::all_in(staged.era), transaction.storage_of(file));
         let mut references = References::default();
         for extent in lent.into_iter().flat_map(|extent| patch.showing(extent)) {
-            staged.fragments = staged.fragments.saturating_add(extent.is_fragment().into());
+            staged.fragments = staged.fragments.saturating_add(self.weight_of(&extent, coding));
             self.add_extent(
                 file,
                 &shape,

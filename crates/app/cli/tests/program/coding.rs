@@ -285,3 +285,19 @@ fn task_outwaits_holders(leave: &str, come_back: &str, leaving: usize) {
         format!("{BLOCK_BYTES}\n1\n")
     );
 }
+
+/// Each append is a block of a sixteenth of the block size, as a mount makes of a slow writer's bytes.
+#[test]
+fn short_blocks_are_joined_and_coded_whether_the_policy_comes_before_them_or_after() {
+    let layout = Layout { block_bytes: BLOCK_BYTES as u32 * 4, ..small().layout };
+    let cluster = Cluster::with(ClusterShape { datanodes: 15, racks: NonZeroU32::new(8), layout, ..small() });
+    let content = random_bytes(BLOCK_BYTES / 4);
+    std::fs::write(cluster.scratch().join("part"), &content).unwrap();
+    cluster.sh("pactfs mkdir /early /late; pactfs set-coding 8+4 --after 0s /early
+        for n in 1 2 3 4 5; do for file in /early/f /late/f /plain; do pactfs write --append $file < part; done; done
+        pactfs set-coding 8+4 --after 0s /late/f");
+    await_counts(&cluster, 2, 0);
+    let blocks = |file: &str| cluster.json(&format!("blocks {file}")).as_array().unwrap().len();
+    assert_eq!(["/early/f", "/late/f", "/plain"].map(blocks), [1, 1, 5]);
+    assert!(cluster.cat("/early/f") == content.repeat(5) && cluster.cat("/late/f") == content.repeat(5));
+}

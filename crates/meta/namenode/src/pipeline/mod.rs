@@ -104,7 +104,7 @@ impl Pipeline {
             counted_until: host.now(),
         };
         batcher.sequencer.draft(0).thresholds = batcher.config.thresholds;
-        batcher.sequencer.draft(0).coded_bytes_min = batcher.config.layout.block_bytes / 4;
+        batcher.sequencer.draft(0).coded_bytes_min = batcher.config.layout.block_bytes / pactfs_namespace::CODED_SHARE;
         let decided_rows = batcher.sequencer.decided_rows();
         (Self { decided_rows, changes, backlog, figures }, host.spawn(async move { _ = batcher.run(queue).await }))
     }

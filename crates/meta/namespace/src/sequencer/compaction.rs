@@ -7,6 +7,9 @@
 //!
 //! Rewriting bytes that a clone shares would store them twice, so that is done only where the rows cost about as much.
 //!
+//! A file that is to be coded also has its *short* blocks joined, which are those that are too small to code. A mount leaves such
+//! blocks when a file is written slowly, or beside many others.
+//!
 //! Extents cannot be joined across a hole, so a sparse file could gain more than one commit may copy or replace. In such
 //! a file alone, small holes are filled with zeros.
 //!
@@ -16,6 +19,7 @@
 
 use std::iter;
 
+use pactfs_types::coding::Coding;
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::{BlockId, InodeId, Position, TxnId};
 
@@ -29,6 +33,10 @@ use crate::sequencer::blocks::{Block, NewBlock, References};
 const RUN_EXTENTS_MAX: usize = 2048;
 /// Bounds the work of one plan.
 const PLAN_EXTENTS_MAX: usize = 4096;
+/// A file is queued for compaction each time it gains this many fragments, or short blocks of the same [weight](Draft::weight_of).
+pub(crate) const FRAGMENTS_MAX: u32 = 32;
+/// A block is coded only if it has at least this share of the block size.
+pub const CODED_SHARE: u32 = 4;
 /// Fewer pieces than this are cheap enough to read as they are.
 const PIECES_MIN: u32 = 8;
 
@@ -82,6 +90,8 @@ pub struct ExtentRun {
     /// The most that any of its sparse blocks wastes, and how many of its bytes lie in blocks that are shared.
     wasted_bytes: u64,
     shared_bytes: u64,
+    /// How many of its bytes lie in short blocks.
+    short_bytes: u32,
 }
 
 impl ExtentRun {
@@ -107,7 +117,16 @@ impl ExtentRun {
     }
 
     pub(crate) fn new(file: InodeId) -> Self {
-        Self { file, rows: Vec::new(), zeros_after: Vec::new(), bytes: 0, pieces: 0, wasted_bytes: 0, shared_bytes: 0 }
+        Self {
+            file,
+            rows: Vec::new(),
+            zeros_after: Vec::new(),
+            bytes: 0,
+            pieces: 0,
+            wasted_bytes: 0,
+            shared_bytes: 0,
+            short_bytes: 0,
+        }
     }
 
     /// The size of the hole between the run and `next`, or 0 if that is too large to fill.
@@ -129,10 +148,12 @@ impl ExtentRun {
     }
 
     /// A rewritten run is one piece that fills its block, so it is never worth rewriting again.
-    fn is_worth_rewriting(&self) -> bool {
+    fn is_worth_rewriting(&self, block_bytes: u32) -> bool {
+        // It must be large enough to code, and must not be rewritten for the sake of a small part.
+        let gets_coded = self.bytes >= block_bytes / CODED_SHARE && self.short_bytes > self.bytes / 4;
         let is_fragmented = self.pieces >= PIECES_MIN && self.bytes / self.pieces < BLOCK_BYTES_MIN;
         let affordable_bytes = self.wasted_bytes + u64::from(self.pieces) * UNSHARED_BYTES_PER_PIECE_MAX;
-        (self.wasted_bytes > 0 || is_fragmented) && self.shared_bytes <= affordable_bytes
+        (self.wasted_bytes > 0 || is_fragmented || gets_coded) && self.shared_bytes <= affordable_bytes
     }
 }
 
@@ -158,6 +179,8 @@ impl<'a> ReadView<'a> {
         for (seen, StoredExtent { row, written }) in self.stored_extents(file, from..u64::MAX).enumerate() {
             let block = self.block(row.extent.block);
             let wasted_bytes = block.as_ref().filter(|block| block.is_sparse()).map_or(0, Block::wasted_bytes);
+            let is_short =
+                row.coding != Coding::None && block.as_ref().is_some_and(|it| it.bytes < block_bytes / CODED_SHARE);
             let is_shared = block.is_some_and(|block| block.is_shared());
             let is_large = row.extent.bytes >= block_bytes / 2 || (is_shared && !row.extent.is_fragment());
             let is_fine = wasted_bytes == 0 && is_large;
@@ -171,7 +194,7 @@ impl<'a> ReadView<'a> {
             };
             let is_full = run.bytes + zeros + row.extent.bytes > block_bytes || run.rows.len() == RUN_EXTENTS_MAX;
             if is_fine || is_full {
-                if run.is_worth_rewriting() || seen >= PLAN_EXTENTS_MAX {
+                if run.is_worth_rewriting(block_bytes) || seen >= PLAN_EXTENTS_MAX {
                     next = Some(row.extent.offset);
                     break;
                 }
@@ -180,10 +203,11 @@ impl<'a> ReadView<'a> {
             if !is_fine {
                 run.push(zeros, row);
                 run.wasted_bytes = run.wasted_bytes.max(wasted_bytes);
+                run.short_bytes += if is_short { row.extent.bytes } else { 0 };
                 run.shared_bytes += if is_shared { row.extent.bytes.into() } else { 0 };
             }
         }
-        CompactionPlan { run: Some(run).filter(ExtentRun::is_worth_rewriting), next, has_young_holes }
+        CompactionPlan { run: Some(run).filter(|run| run.is_worth_rewriting(block_bytes)), next, has_young_holes }
     }
 
     /// A run's extents, if they are as planned and the holes that it fills are still there. One scan finds them all. It gives
@@ -200,6 +224,15 @@ impl<'a> ReadView<'a> {
 }
 
 impl Draft {
+    /// How far a new extent takes its file toward the queue. Short ones that add up to a block that can be coded get it there,
+    /// and a file's short end alone does not.
+    pub(crate) fn weight_of(&self, extent: &FileExtent, coding: Coding) -> u32 {
+        let is_short = coding != Coding::None && extent.bytes < self.coded_bytes_min;
+        let share =
+            || (u64::from(extent.bytes) * u64::from(FRAGMENTS_MAX)).div_ceil(self.coded_bytes_min.into()) as u32;
+        if is_short { share().min(FRAGMENTS_MAX - 1) } else { extent.is_fragment().into() }
+    }
+
     pub(crate) fn queue_fragmented(&mut self, file: InodeId) {
         self.set(queue_key(file), &self.position());
     }

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use pactfs_types::InodeId;
 use pactfs_types::batch::RowValue;
+use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,7 @@ use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::balances::Charges;
 use crate::sequencer::blocks::References;
+use crate::sequencer::compaction::FRAGMENTS_MAX;
 use crate::sequencer::removers::Removers;
 use crate::sequencer::totals::Totalling;
 
@@ -268,6 +270,10 @@ impl Draft {
         let Some(Inode { copies, coding, .. }) = self.view().get(&Inode::key(file)) else { return (0, None) };
         let (extents, resume) = self.extents_from(file, offset, budget);
         let (shape, mut references) = (self.view().shape(file).unwrap_or_default(), References::default());
+        let newly_coded = extents.iter().filter(|stored| stored.row.coding == Coding::None && coding != Coding::None);
+        if newly_coded.map(|stored| self.weight_of(&stored.row.extent, coding)).sum::<u32>() >= FRAGMENTS_MAX {
+            self.queue_fragmented(file);
+        }
         for &stored in extents.iter().filter(|stored| (stored.row.copies, stored.row.coding) != (copies, coding)) {
             self.remove_extent(file, &shape, stored, &mut references);
             self.add_extent(file, &shape, ExtentRow { copies, coding, ..stored.row }, &mut references);
