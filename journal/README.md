@@ -245,6 +245,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [logs-in-files](logs-in-files.md) | Where is tasks' stderr kept, and what may a job write while the namenodes are full? |
 | [identity-stages](identity-stages.md) | Must `cat` be a process, and what else could shorten the night? |
 | [live-inode](live-inode.md) | How do writers on several mounts share a file, mappings included, and how do a log's readers keep clear of its appenders? |
+| [writing-through-a-mount](writing-through-a-mount.md) | How do slowly written files get coded, how does a transaction write thousands at once, and in what order are locks given? |
 | [patch-rows](patch-rows.md) | How do scattered writes cost the sequencer one row, what does folding them cost afterwards, and what of a commit is done before the sequencer? |
 | [one-stream](one-stream.md) | How does a task come to cost the scheduler one message each way, and an idle worker almost none? |
 | [start-and-tail](start-and-tail.md) | What held up the night's first tasks, its reduces and its last tasks, and may a task that waits lend its slot after all? |

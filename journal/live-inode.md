@@ -25,6 +25,7 @@ in which a `write` has copied its bytes into a page, the page is dropped and rea
 
 - **A `FUSE_NOTIFY_STORE` of no bytes does not raise the size.** We expected a way to do that with no lock. Every append after a move failed. The size now comes by a `stat` of the door's, under the kernel's lock if that can be had, and programs' stats wait for it.
 - **Not every write should move its node.** `RWF_APPEND` reaches us as a write at the old end, and would overwrite another client's confirmed append. So a write that begins there is refused if it would cover bytes other than zeros.
+- **A live node's appends need the lease too.** At first they went without, as other appends do. Beside two appending mounts, mappers then died of `SIGBUS` in one of six runs, and a recall once timed out.
 - **Descriptors that lock must not become live.** They rely on what they read under their last lock. Their writes are refused as before.
 
 ## Turns

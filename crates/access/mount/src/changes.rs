@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
@@ -115,6 +116,9 @@ impl Tree {
         if is_private {
             removed::check_change(tenant, node, &change, takes_owner).await?;
         }
+        if let Some(mode) = change.mode.filter(|_| node.kind == Kind::Dir) {
+            self.own_folders.note_folders_mode(mode);
+        }
         let is_dirty = {
             let state = &mut *node.state.lock();
             let is_maker = state.files.iter().any(|file| file.is_maker && file.grip.tenant.number == tenant.number);
@@ -129,8 +133,18 @@ impl Tree {
                 }
                 return Ok(());
             }
-            state.seal();
-            state.is_dirty()
+            // Nobody sees a transaction's order, so its new file's bytes need not be waited for. A write would clear a set-id bit.
+            let is_plain_mode =
+                change.mode.is_some_and(|mode| mode <= 0o777) && change.mtime_ns.or(change.atime_ns).is_none();
+            let overtakes =
+                is_maker && is_plain_mode && state.sealed.is_empty() && self.writes_behind.load(Ordering::Relaxed);
+            if let Some(layer) = state.open.as_mut().filter(|_| overtakes && change.owner.is_none()) {
+                layer.times.ctime_ns = change.ctime_ns;
+                false
+            } else {
+                state.seal();
+                state.is_dirty()
+            }
         };
         if is_dirty {
             self.commit(node).await?;

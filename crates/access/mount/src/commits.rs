@@ -65,6 +65,7 @@ impl Tree {
 
     async fn commit_layer(self: &Arc<Self>, node: &Node, layer: &Layer) -> Result<()> {
         yield_before_copying(layer.written_bytes).await;
+        let _sending = self.parking.admit_sending(layer.parked_bytes).await;
         let (is_private, doubt) = {
             let state = &mut *node.state.lock();
             if state.is_log && state.is_private && state.base.is_none() {

@@ -110,10 +110,10 @@ impl Node {
     /// Its size, once the door has finished giving the kernel another. Until then a mapping of the new size would have pages
     /// that the kernel takes to lie beyond the end. The wait is bounded, since a seek has the lock that the door needs.
     /// By then the old last page is whole, so the kernel may have the full size from us.
-    pub async fn size_when_grown(&self) -> u64 {
+    pub async fn size_when_grown(&self, shedding_time: Duration) -> u64 {
         let began = Instant::now();
         if self.state.lock().is_shedding {
-            _ = tokio::time::timeout(DOOR_TIME_MAX, self.reloading.closed()).await;
+            _ = tokio::time::timeout(shedding_time, self.reloading.closed()).await;
         }
         loop {
             {

@@ -1,6 +1,7 @@
 //! A layer: some edits to one file, kept in memory until they have committed together.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,10 +10,11 @@ use std::time::Instant;
 use bytes::{Bytes, BytesMut};
 use fuser::FileHandle;
 use pactfs_client::{Change, LockHolder};
-use pactfs_types::FsPath;
 use pactfs_types::op::{AttributeChange, Op, Piece, WriteAt};
+use pactfs_types::{Error, FsPath};
 
 use crate::attributes::now_ns;
+use crate::parking::Parked;
 use crate::tenants::Grip;
 
 /// The largest block, so that a stream fills whole ones.
@@ -28,6 +30,7 @@ const PATCH_BYTES: usize = 64;
 #[derive(Clone)]
 pub enum Patch {
     Data(Bytes),
+    Parked(Parked),
     Zeros(u64),
 }
 
@@ -35,7 +38,21 @@ impl Patch {
     pub fn len(&self) -> u64 {
         match self {
             Self::Data(data) => data.len() as u64,
+            Self::Parked(parked) => parked.len() as u64,
             Self::Zeros(bytes) => *bytes,
+        }
+    }
+
+    pub fn has_data(&self) -> bool {
+        !matches!(self, Self::Zeros(_))
+    }
+
+    /// `None` for zeros. It blocks if they are parked.
+    pub fn data(&self) -> io::Result<Option<Bytes>> {
+        match self {
+            Self::Data(data) => Ok(Some(data.clone())),
+            Self::Parked(parked) => parked.read().map(Some),
+            Self::Zeros(_) => Ok(None),
         }
     }
 
@@ -44,6 +61,7 @@ impl Patch {
         let (from, to) = (start.max(range.start), (start + self.len()).min(range.end));
         (from < to).then(|| match self {
             Self::Data(data) => (from, Self::Data(data.slice((from - start) as usize..(to - start) as usize))),
+            Self::Parked(parked) => (from, Self::Parked(parked.slice((from - start) as usize..(to - start) as usize))),
             Self::Zeros(_) => (from, Self::Zeros(to - from)),
         })
     }
@@ -68,6 +86,11 @@ impl Charge {
     fn add(&self, bytes: usize) {
         self.own.fetch_add(bytes, Ordering::Relaxed);
         self.total.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    fn subtract(&self, bytes: usize) {
+        let own = self.own.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |own| Some(own.saturating_sub(bytes)));
+        self.total.fetch_sub(bytes.min(own.unwrap_or(0)), Ordering::Relaxed);
     }
 
     fn cancel(&self) {
@@ -100,6 +123,8 @@ pub struct Layer {
     pub has_chosen_time: bool,
     /// The sum of all its writes, overwritten ones too.
     pub written_bytes: usize,
+    /// How many of those have been [parked](crate::parking).
+    pub parked_bytes: usize,
     /// Nothing of what lies beneath shows from here on.
     cut: Option<u64>,
     /// A size that was asked for outright.
@@ -126,6 +151,7 @@ impl Layer {
             size,
             times: AttributeChange::written_at(now_ns()),
             written_bytes: 0,
+            parked_bytes: 0,
             cut: None,
             floor: 0,
             patches: BTreeMap::new(),
@@ -161,6 +187,29 @@ impl Layer {
             self.insert(offset, Patch::Data(data));
         } else {
             self.tail.1.extend_from_slice(&data);
+        }
+    }
+
+    pub fn bytes_in_memory(&self) -> usize {
+        self.written_bytes - self.parked_bytes
+    }
+
+    /// With their offsets.
+    pub fn writes_in_memory(&mut self) -> Vec<(u64, Bytes)> {
+        self.close_tail();
+        let in_memory = |(&offset, patch): (&u64, &Patch)| {
+            if let Patch::Data(data) = patch { Some((offset, data.clone())) } else { None }
+        };
+        self.patches.iter().filter_map(in_memory).collect()
+    }
+
+    /// Lets go of one of those, unless it has been overwritten since.
+    pub fn park(&mut self, offset: u64, data: &Bytes, parked: Parked) {
+        if let Some(patch) = self.patches.get_mut(&offset)
+            && matches!(patch, Patch::Data(own) if std::ptr::eq(&**own, &**data))
+        {
+            (*patch, self.parked_bytes) = (Patch::Parked(parked), self.parked_bytes + data.len());
+            self.charge.subtract(data.len());
         }
     }
 
@@ -259,8 +308,10 @@ impl Layer {
     pub async fn stage(&self, change: &Change) -> pactfs_types::Result<Vec<Piece>> {
         let mut stager = change.stager(None);
         for patch in self.patches.values() {
-            if let Patch::Data(data) = patch {
-                stager.write(data.clone()).await?;
+            let data = if let Patch::Parked(_) = patch { on_another_thread(patch.clone()).await } else { patch.data() };
+            let lost = |error| Error::unavailable(format!("cannot read back what was kept in $TMPDIR: {error}"));
+            if let Some(data) = data.map_err(lost)? {
+                stager.write(data).await?;
             }
         }
         Ok(stager.finish().await?.pieces)
@@ -286,7 +337,7 @@ impl Layer {
                 ops.push(Op::PunchHole { path: path.clone(), range: start..end });
                 continue;
             }
-            while let Some((_, next)) = patches.next_if(|(at, next)| **at == end && matches!(next, Patch::Data(_))) {
+            while let Some((_, next)) = patches.next_if(|(at, next)| **at == end && next.has_data()) {
                 end += next.len();
             }
             let at = if self.only_appends { WriteAt::End } else { WriteAt::Offset(start) };
@@ -314,15 +365,20 @@ fn take(stream: &mut Vec<Piece>, mut bytes: u64) -> Vec<Piece> {
     taken
 }
 
-/// Lays patches over `bytes`, which begin at `start` and cover them all.
-pub fn lay_over(bytes: &mut [u8], start: u64, patches: &[(u64, Patch)]) {
+async fn on_another_thread(parked: Patch) -> io::Result<Option<Bytes>> {
+    tokio::task::spawn_blocking(move || parked.data()).await?
+}
+
+/// Lays patches over `bytes`, which begin at `start` and cover them all. It blocks if any is parked.
+pub fn lay_over(bytes: &mut [u8], start: u64, patches: &[(u64, Patch)]) -> io::Result<()> {
     for (offset, patch) in patches {
         let place = &mut bytes[(offset - start) as usize..][..patch.len() as usize];
-        match patch {
-            Patch::Data(data) => place.copy_from_slice(data),
-            Patch::Zeros(_) => place.fill(0),
+        match patch.data()? {
+            Some(data) => place.copy_from_slice(&data),
+            None => place.fill(0),
         }
     }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -337,7 +393,7 @@ mod tests {
     fn shown(beneath: &[u8], layer: &Layer) -> Vec<u8> {
         let mut bytes = beneath.to_vec();
         bytes.resize(layer.size as usize, 0);
-        lay_over(&mut bytes, 0, &layer.patches_in(&(0..layer.size)));
+        lay_over(&mut bytes, 0, &layer.patches_in(&(0..layer.size))).unwrap();
         bytes
     }
 

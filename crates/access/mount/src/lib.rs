@@ -11,9 +11,9 @@
 //! | `dispatch`, `call`, `kernel`, `listings`, `threads`, `processes` | FUSE's requests, and what the kernel may cache |
 //! | `tenants`, `removed` | whose rights a request has |
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
-//! | `names`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
+//! | `names`, `own_folders`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `layer`, `commits`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `live`, `pages`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | taking turns with other clients |
 //! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
@@ -58,7 +58,9 @@ mod nodes;
 mod open_file;
 mod opener;
 mod opening;
+mod own_folders;
 mod pages;
+mod parking;
 mod paths;
 mod pinning;
 mod processes;
@@ -67,6 +69,7 @@ mod reading;
 mod recall_polls;
 mod reloading;
 mod removed;
+mod restamping;
 mod session;
 mod site_links;
 mod snapshots;

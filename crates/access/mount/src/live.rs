@@ -23,7 +23,6 @@ use pactfs_types::open_files::Guard;
 use tokio::sync::MutexGuard;
 use tokio::time::sleep;
 
-use crate::door::DOOR_TIME_MAX;
 use crate::fault::{FuseError, Result};
 use crate::leases::Leased;
 use crate::moving::{Moved, Shedding};
@@ -34,6 +33,8 @@ use crate::state::State;
 use crate::stats::{last_stat, stat_op};
 use crate::tree::{Tree, describe};
 
+/// How long a read or a stat waits for the kernel's lock before it moves its node without that.
+const KERNELS_LOCK_TIME: Duration = Duration::from_millis(250);
 const LOOK_GAP: Duration = Duration::from_millis(1);
 
 /// Why a node is to be brought up to date.
@@ -45,8 +46,15 @@ pub enum Occasion {
     },
     Read,
     Stat,
+    Append,
     /// With the range, if it is a `write`.
     Edit(Option<Range<u64>>),
+}
+
+impl Occasion {
+    fn has_kernels_lock(&self) -> bool {
+        matches!(self, Self::Append | Self::Edit(_))
+    }
 }
 
 /// Keep it until the edit has been taken.
@@ -99,7 +107,7 @@ impl Node {
 }
 
 impl Tree {
-    /// Returns false for an open or a read that has not waited for the lease, since its holder has also locked the file.
+    /// An open or a read does not wait for the lease if another client has also locked the file.
     /// Their program will most likely ask for a lock before it writes, and must be able to find out that it cannot have one.
     pub async fn secure(self: &Arc<Self>, file: &OpenFile, occasion: Occasion) -> Result<Secured> {
         let node = &file.node;
@@ -114,7 +122,7 @@ impl Tree {
             }
         }
         let leased = match &file.grip.tenant.client {
-            Some(client) => self.take_lease(client, file, matches!(occasion, Occasion::Edit(_))).await?,
+            Some(client) => self.take_lease(client, file, occasion.has_kernels_lock()).await?,
             None => Some(self.set_guard(file, Guard::InPlace).await?),
         };
         if leased.is_none() && occasion == Occasion::Read {
@@ -132,7 +140,7 @@ impl Tree {
         has_lease: bool,
     ) -> Result<Option<Shedding>> {
         let (node, is_edit) = (&file.node, matches!(occasion, Occasion::Edit(_)));
-        let (mut held, mut has_waited) = (None, is_edit);
+        let (mut held, mut has_waited) = (None, occasion.has_kernels_lock());
         loop {
             let _succession = match has_lease {
                 true => self.succeed_other_nodes(node, None, |state| state.is_secured).await?,
@@ -156,7 +164,7 @@ impl Tree {
             if needs_kernels_lock && !has_waited {
                 drop(_succession);
                 // A seek has that lock while it asks for the size, and so has a `write` that waits for a page.
-                let time = if matches!(occasion, Occasion::Open { .. }) { self.timeout } else { DOOR_TIME_MAX };
+                let time = if matches!(occasion, Occasion::Open { .. }) { self.timeout } else { KERNELS_LOCK_TIME };
                 (held, has_waited) = (self.door.hold(node, time).await.ok(), true);
                 continue;
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use fuser::FileHandle;
 use pactfs_client::LockHolder;
@@ -151,6 +152,9 @@ fn locks_of(kind: LockKind, ranges: &RangeMap<u64, bool>) -> impl Iterator<Item 
     ranges.iter().map(move |(range, &is_exclusive)| Lock { kind, range: range.clone(), is_exclusive })
 }
 
+/// Those who wait for one exclusive lock hold this while they ask for it. It is fair.
+type Queue = tokio::sync::Mutex<()>;
+
 /// Those of one file.
 #[derive(Default)]
 pub struct Locks {
@@ -162,9 +166,20 @@ pub struct Locks {
     pub freed: Notify,
     /// Each `RELEASE` that is to end a lock holds a receiver.
     pub releasing: watch::Sender<()>,
+    /// By kind, start and end.
+    queues: Mutex<BTreeMap<(LockKind, u64, u64), Weak<Queue>>>,
 }
 
 impl Locks {
+    pub fn queue_for(&self, kind: LockKind, range: &Range<u64>) -> Arc<Queue> {
+        let mut queues = self.queues.lock();
+        queues.retain(|_, queue| queue.strong_count() > 0);
+        let known = queues.entry((kind, range.start, range.end)).or_default();
+        let queue = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&queue);
+        queue
+    }
+
     pub fn holder(&self, tenant: &Tenant) -> Option<LockHolder> {
         self.holders.lock().get(&tenant.number).cloned()
     }

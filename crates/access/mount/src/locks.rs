@@ -26,7 +26,7 @@ use crate::tree::{Tree, describe};
 use crate::wal::{CONNECTED_BYTE, database_of};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
-/// Between tries for a lock that another mount holds. It doubles each time.
+/// Between tries for a lock, if nothing tells us when to try. It doubles each time.
 const TRY_GAPS: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(100);
 /// The kernel tells a mount that a `flock` has ended only after `close` has returned. So even a caller that will not wait
 /// tries for this long.
@@ -86,7 +86,13 @@ impl Tree {
             self.note_inherited_readers(node, process).await?;
             locks.table.lock().uncover_flocks(process);
         }
+        let was_live = node.state.lock().is_live();
         self.enlist_lockers(asked.file, covered);
+        if was_live && !node.state.lock().is_live() && !node.state.lock().has_layers() {
+            // Its open took the lease, for which the lock's holder may be waiting.
+            node.state.lock().note_idle();
+            self.lease_news.notify_one();
+        }
         match (asked.held(), is_exclusive) {
             (Some(true), false) => self.commit_under_lock(asked, true).await?,
             // Linux ends a shared `flock` before it gives the exclusive one, and this descriptor can overwrite nothing.
@@ -169,16 +175,22 @@ impl Tree {
         waits: bool,
     ) -> Result<Vec<Lock>> {
         let (locks, began, mut gap) = (&asked.file.node.shared.locks, Instant::now(), TRY_GAPS.start);
+        let is_new = asked.file.node.shared.locks.table.lock().taking(asked.owner()).is_none();
+        let queue = (waits && is_exclusive && is_new).then(|| locks.queue_for(asked.kind, &asked.range));
+        let _first = if let Some(queue) = &queue { Some(request.interruptible(queue.lock()).await?) } else { None };
         loop {
             locks.releasing.closed().await;
             let freed = locks.freed.notified();
             let kept = locks.table.lock().kept_without(asked.owner(), &asked.lock(is_exclusive));
-            let Some(is_local) = self.try_lock(asked, is_exclusive, taking).await? else { return Ok(kept) };
+            let Some(is_local) = self.try_lock(asked, is_exclusive, taking, waits).await? else { return Ok(kept) };
             if asked.kind == LockKind::Flock && asked.held().is_some() {
                 // As on Linux, or two who both convert a shared lock would wait for each other.
                 self.unlock(asked).await?;
             } else if !waits && (is_local || asked.kind == LockKind::Fcntl || began.elapsed() >= RELEASE_TIME) {
                 return Err(FuseError(Errno::EAGAIN));
+            } else if waits && !is_local && request.interruptible(await_turn(asked, is_exclusive)).await? {
+                // So that a waiter which the coordinator keeps calling in vain does not spin.
+                sleep(TRY_GAPS.start.min(gap - TRY_GAPS.start)).await;
             } else if waits {
                 _ = request.interruptible(timeout(gap, freed)).await?;
             } else {
@@ -201,6 +213,7 @@ impl Tree {
         asked: &Locking<'_>,
         is_exclusive: bool,
         taking: Taking,
+        waits: bool,
     ) -> Result<Option<bool>> {
         let (node, grip, tenant) = (&asked.file.node, &asked.file.grip, &asked.file.grip.tenant);
         let locks = &node.shared.locks;
@@ -213,7 +226,7 @@ impl Tree {
         table.set(asked.owner(), taking, asked.range.clone(), is_exclusive);
         if let Some(client) = &tenant.client {
             let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await? };
-            match holder.set_locks(&grip.path, table.union(tenant.number)).await {
+            match holder.set_locks(&grip.path, table.union(tenant.number), waits).await {
                 Ok(Some(_)) => return Ok(Some(false)),
                 Ok(None) => _ = locks.holders.lock().insert(tenant.number, holder),
                 Err(error) if error.kind == ErrorKind::Expired && holder.has_expired().await => {
@@ -324,7 +337,7 @@ impl Tree {
         let Some(holder) = locks.holder(tenant) else { return true };
         let union = locks.table.lock().union(tenant.number);
         let is_last = union.is_empty();
-        match holder.set_locks(path, union).await {
+        match holder.set_locks(path, union, false).await {
             Ok(_) if is_last => _ = locks.holders.lock().remove(&tenant.number),
             Ok(_) => {}
             Err(error) if error.kind == ErrorKind::Unavailable => return false,
@@ -383,4 +396,13 @@ impl Tree {
         locks.holders.lock().remove(&tenant);
         locks.freed.notify_waiters();
     }
+}
+
+/// Waits in the coordinator's queue for another mount's lock. Returns false if it cannot.
+async fn await_turn(asked: &Locking<'_>, is_exclusive: bool) -> bool {
+    let (Grip { tenant, path }, locks) = (&asked.file.grip, &asked.file.node.shared.locks);
+    let Some(client) = &tenant.client else { return false };
+    let holder = if let Some(holder) = locks.holder(tenant) { Ok(holder) } else { client.lock_holder().await };
+    let Ok(holder) = holder else { return false };
+    holder.await_turn(path, asked.lock(is_exclusive)).await.is_ok()
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 use crate::base::Base;
-use crate::door::{DOOR_TIME_MAX, Errand, Held};
+use crate::door::{Errand, Held};
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
@@ -25,7 +25,7 @@ use crate::tree::{Tree, describe};
 
 /// How often stores may come between a node's last commit and its move.
 const TRIES_MAX: usize = 4;
-/// How long a move waits for the kernel's lock, if only a seek is likely to have that.
+/// How long a new size waits for the kernel's lock. A seek has that, and is itself waiting for the size.
 const SEEK_TIME: Duration = Duration::from_millis(50);
 /// A longer range is taken to have changed.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
@@ -178,7 +178,7 @@ impl Tree {
     async fn shed(&self, node: &Node, moves: u64, mut held: Option<Held>) -> std::io::Result<()> {
         let (mut has_waited, mut has_size) = (held.is_some(), false);
         loop {
-            let (has_old_pages, displaced, lock_time) = {
+            let (has_old_pages, displaced, has_writers) = {
                 let state = &mut *node.state.lock();
                 if state.moves != moves {
                     return Ok(());
@@ -186,8 +186,7 @@ impl Tree {
                     state.is_shedding = false;
                     break;
                 }
-                let time = if state.files.iter().any(|it| it.appends) { DOOR_TIME_MAX } else { SEEK_TIME };
-                (state.pages.fresh.is_some(), state.displaced_appends, Some(time).filter(|_| state.has_writers()))
+                (state.pages.fresh.is_some(), state.displaced_appends, state.has_writers())
             };
             if has_old_pages {
                 self.door.visit(node, Errand::Purge).await?;
@@ -197,9 +196,9 @@ impl Tree {
                     state.pages.are_cached = state.pages.are_read || state.edited_at > state.moved_at;
                 }
                 has_size = false;
-            } else if let Some(time) = lock_time.filter(|_| !std::mem::replace(&mut has_waited, true)) {
+            } else if has_writers && !std::mem::replace(&mut has_waited, true) {
                 // The kernel clears what lies beyond a new size, which a write may have just put there.
-                held = self.door.hold(node, time).await.ok();
+                held = self.door.hold(node, SEEK_TIME).await.ok();
             } else {
                 node.state.lock().told_size = None;
                 self.await_kernels_size(node, false).await?;

@@ -39,6 +39,9 @@ impl Tree {
     /// The kernel must be told of the node, or it must be given back. That holds for all here that give one.
     pub async fn look_up(self: &Arc<Self>, tenant: &Tenant, link: &Link, thread: u32) -> Result<Arc<Node>> {
         let this_try = self.threads.begin_lookup(thread, &link.name);
+        if self.own_folders.lacks(link) && link.path().is_ok() {
+            return Err(FuseError(Errno::ENOENT));
+        }
         let reserves = this_try != Try::First && !self.is_transaction;
         if this_try == Try::First
             && let Some(node) = self.folder_on_the_way(tenant, link).await?
@@ -164,6 +167,7 @@ impl Tree {
         then: impl Fn(&FsPath) -> Step,
     ) -> Result<Made> {
         let (asked, time_ns) = (self.asking(), now_ns());
+        self.own_folders.note_name(link);
         let ask = |path: &FsPath| then(path).into_iter().chain([stat_op(path)]);
         let step = |path: &FsPath| {
             // By the clock that times our writes, or `make` could not tell what came first.
@@ -187,6 +191,10 @@ impl Tree {
             }
         };
         self.note_names_changed(&link.folder);
+        if kind == Kind::Dir {
+            self.own_folders.note_made(stat.inode);
+            self.own_folders.note_folders_mode(mode);
+        }
         let mut nodes = self.nodes.lock();
         // Another thread may have looked it up and changed it already.
         let node = nodes.remember(link, stat.clone(), asked.tick);
@@ -204,6 +212,7 @@ impl Tree {
 
     pub async fn link(self: &Arc<Self>, tenant: &Tenant, node: &Arc<Node>, link: &Link, thread: u32) -> Result<()> {
         self.threads.end_path(thread);
+        self.own_folders.note_name(link);
         self.commit_for_new_name(tenant, node, thread).await?;
         let _paths = lock_paths(&[node, &link.folder], &[]).await;
         let mut targets = known_paths(node);
@@ -313,6 +322,7 @@ impl Tree {
         replace: bool,
         thread: u32,
     ) -> Result<()> {
+        self.own_folders.note_name(new);
         let moved = self.nodes.lock().at(old);
         if let Some(moved) = &moved {
             self.commit_for_new_name(tenant, moved, thread).await?;

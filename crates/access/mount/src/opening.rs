@@ -352,6 +352,9 @@ impl Tree {
         let Made { node, stat, answers } = self.make(maker, link, (Kind::File, mode), create, open).await?;
         let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
         let has_gone = grip.is_none();
+        if self.writes_behind.load(Ordering::Relaxed) {
+            self.written.note_made(node.inode);
+        }
         let grip = grip.unwrap_or_else(|| Grip { tenant: tenant.clone(), path: held_path(node.inode) });
         let file = OpenFile::new(self.opener(grip, opening, true), node.clone(), 0);
         // Nothing is read from an empty base, so that needs no pin.

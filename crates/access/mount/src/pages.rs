@@ -175,7 +175,7 @@ impl Tree {
             }
             stall_time = STALL_TIMES.end.min(2 * stall_time);
         }
-        Err(io::ErrorKind::TimedOut.into())
+        Err(io::Error::other("its programs read pages as fast as they are dropped"))
     }
 
     /// Has the kernel ask for a node's size until it has that, or a smaller one if that `may_be_less`. It ignores an answer that

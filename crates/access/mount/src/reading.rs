@@ -10,11 +10,11 @@ use parking_lot::MutexGuard;
 
 use crate::base::Base;
 use crate::fault::{FuseError, Result};
-use crate::layer::lay_over;
+use crate::layer::{Patch, lay_over};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::read_ahead::{ReadAhead, ReadSource};
-use crate::spill::covered_by;
+use crate::spill::{covered_by, on_local_disk};
 use crate::state::State;
 use crate::tree::{Tree, describe};
 
@@ -51,8 +51,9 @@ impl Tree {
         }
         let mut bytes = parts.concat();
         bytes.resize(wanted, 0);
-        lay_over(&mut bytes, range.start, &patches);
-        Ok(vec![bytes.into()])
+        let is_parked = patches.iter().any(|(_, patch)| matches!(patch, Patch::Parked(_)));
+        let laid = move || lay_over(&mut bytes, range.start, &patches).map(|()| vec![bytes.into()]);
+        if is_parked { on_local_disk(laid).await } else { laid().map_err(|_| FuseError::IO) }
     }
 
     /// The kernel fills what a read lacks with zeros, and shows those up to the size that it knows. So a read that reaches past

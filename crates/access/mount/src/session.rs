@@ -84,6 +84,9 @@ impl Mount {
     pub fn write_behind(&self) {
         let tree = &self.served.tree;
         tree.writes_behind.store(tree.is_transaction, Ordering::Relaxed);
+        if tree.is_transaction {
+            tree.own_folders.begin();
+        }
     }
 
     /// Says that its users see it at the site path too, so that links which begin with that can be shown as they are.
@@ -105,7 +108,8 @@ impl Mount {
             self.served.tree.tenants.give_up_leases().await;
             return finished;
         }
-        self.served.finish().await.and_then(|()| self.served.check_no_trouble())
+        self.served.finish().await.and_then(|()| self.served.check_no_trouble())?;
+        Ok(self.served.tree.restamp().await?)
     }
 }
 

@@ -68,7 +68,7 @@ impl Spill {
         }
         let local = self.local.clone();
         for (offset, patch) in &patches {
-            self.has_data.insert(*offset..offset + patch.len(), matches!(patch, Patch::Data(_)));
+            self.has_data.insert(*offset..offset + patch.len(), patch.has_data());
         }
         let writeback = self.writeback.clone();
         on_local_disk(move || {
@@ -76,12 +76,12 @@ impl Spill {
             writeback.begin();
             let size = local.metadata()?.len();
             for (offset, patch) in patches {
-                match patch {
-                    Patch::Data(data) => local.write_all_at(&data, offset)?,
+                match patch.data()? {
+                    Some(data) => local.write_all_at(&data, offset)?,
                     // Only to give back the space.
-                    Patch::Zeros(bytes) => {
+                    None => {
                         let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                        _ = fallocate(&*local, how, offset, bytes.min(size.saturating_sub(offset)));
+                        _ = fallocate(&*local, how, offset, patch.len().min(size.saturating_sub(offset)));
                     }
                 }
             }
@@ -117,7 +117,7 @@ pub fn covered_by(patches: &[(u64, Patch)]) -> RangeSet<u64> {
     patches.iter().map(|(offset, patch)| *offset..offset + patch.len()).collect()
 }
 
-async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
+pub async fn on_local_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {
     spawn_blocking(work).await.map_err(|_| FuseError::IO)?.map_err(|error| {
         tracing::warn!("cannot keep an open file's writes in $TMPDIR: {error}");
         FuseError(Errno::from(error))

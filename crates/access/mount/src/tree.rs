@@ -24,8 +24,11 @@ use crate::losses::Losses;
 use crate::nodes::{Link, Node, Nodes};
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
+use crate::own_folders::OwnFolders;
+use crate::parking::Parking;
 use crate::paths::{PathLocks, lock_paths};
 use crate::read_ahead::ReadAheadBudget;
+use crate::restamping::WrittenFiles;
 use crate::site_links::SiteLinks;
 use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
@@ -60,11 +63,16 @@ pub struct Tree {
     pub trouble: Trouble,
     pub log_copies: LogCopies,
     pub buffers: Buffers,
+    pub parking: Parking,
+    pub own_folders: OwnFolders,
     pub read_ahead_budget: ReadAheadBudget,
     /// It then takes only the rest of the appends that have begun.
     pub is_ending: AtomicBool,
     pub has_ended: AtomicBool,
+    /// Whether its process owns the transaction, and so can see to what is left for the end.
     pub writes_behind: AtomicBool,
+    /// If so, the files that it has made or written.
+    pub written: WrittenFiles,
     ticks: AtomicU64,
     first_failure: Mutex<Option<String>>,
 }
@@ -104,10 +112,13 @@ impl Tree {
             log_copies: LogCopies::default(),
             door,
             buffers: Buffers::default(),
+            parking: Parking::default(),
+            own_folders: OwnFolders::default(),
             read_ahead_budget: ReadAheadBudget::default(),
             is_ending: AtomicBool::new(false),
             has_ended: AtomicBool::new(false),
             writes_behind: AtomicBool::new(false),
+            written: WrittenFiles::default(),
             ticks: AtomicU64::new(1),
             first_failure: Mutex::default(),
         })

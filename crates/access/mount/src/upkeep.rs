@@ -24,8 +24,8 @@ impl Tree {
                 let (is_old, is_waiting) = {
                     let state = node.state.lock();
                     let is_old = state.open.as_ref().is_some_and(|layer| layer.begun.elapsed() >= LAYER_AGE_MAX);
-                    // In an outage it would only make more layers.
-                    let is_old = is_old && state.is_dirty() && state.sealed.is_empty();
+                    // In an outage it would only make more layers. A transaction's would be no safer, and make smaller blocks.
+                    let is_old = is_old && !this.is_transaction && state.is_dirty() && state.sealed.is_empty();
                     (is_old, !state.sealed.is_empty() && state.loss.is_none())
                 };
                 if is_old || is_waiting {
@@ -40,6 +40,7 @@ impl Tree {
 
     /// Lets a transaction's commands see all that has been written. Failures are left for the writers to hear of.
     pub async fn settle(self: &Arc<Self>) {
+        self.own_folders.end();
         let settle = async |node: Arc<Node>| {
             // Its requests also come after the `RELEASE` of any file that has been closed.
             if node.state.lock().has_writers() {

@@ -27,9 +27,15 @@ use crate::tree::{Tree, describe};
 
 /// The bound for all layers together. Each that is being sent takes as much again.
 const BUFFERS_BYTES_MAX: usize = 256 << 20;
+/// From here on the mount makes room.
+const PRESSED_BYTES: usize = BUFFERS_BYTES_MAX / 4 * 3;
 /// The bound for one file. Its writers wait while it has more.
 const SEALED_MAX: usize = 2;
+/// How long an edit that has moved its node waits for the old pages to go.
+const SHEDDING_TIME_MAX: Duration = Duration::from_millis(250);
 const SEAL_LOOK_GAP: Duration = Duration::from_millis(1);
+/// Between tries to park layers on a disk that has had no room.
+const PARKING_GAP: Duration = Duration::from_secs(1);
 const ROOM_LOOK_GAP: Duration = Duration::from_millis(2);
 
 pub enum Edit {
@@ -65,7 +71,7 @@ impl Tree {
         let mut edited = self.edit_in_order(file, edit, &mut secured).await;
         let (has_moved, began) = (std::mem::take(&mut secured).shedding.is_some(), Instant::now());
         // So that its program reads back the new version. The door may be waiting for a page that this very write has locked.
-        while has_moved && file.node.state.lock().has_outdated_pages_to_show() && began.elapsed() < DOOR_TIME_MAX {
+        while has_moved && file.node.state.lock().has_outdated_pages_to_show() && began.elapsed() < SHEDDING_TIME_MAX {
             tokio::time::sleep(SEAL_LOOK_GAP).await;
         }
         if let (Ok(()), Some((offset, data))) = (edited, &written) {
@@ -108,6 +114,7 @@ impl Tree {
         let _order = node.order.lock().await;
         if let Edit::WriteBack { .. } = edit {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
+            self.note_edited(node);
             _ = self.wait_for_room(node).await;
             let allowed = self.check_other_storers(file).await;
             let fence = self.fence_of_opener(file).await;
@@ -141,6 +148,17 @@ impl Tree {
             let meets_growth = state.shifting_to.is_some() && matches!(edit, Edit::Write { appends: true, .. });
             state.loss.is_some() || edit.appends_to(&state) || edit.appends_to_earlier_version(&state) || meets_growth
         };
+        // A live node's append takes the lease too, or it could land elsewhere than the node's mappings have shown it.
+        let is_append = matches!(edit, Edit::Write { appends: true, .. });
+        if is_append
+            && !self.is_transaction
+            && Some(node.state.lock()).is_some_and(|it| it.is_live() && it.open.is_none())
+        {
+            match self.secure(file, Occasion::Append).await {
+                Err(FuseError::STALE) => {}
+                result => *secured = result?,
+            }
+        }
         let mut _succession = None;
         if needs_no_lease() {
             let has_begun = |state: &State| state.open.is_some() || state.is_secured || state.is_private;
@@ -155,6 +173,7 @@ impl Tree {
     /// Call this before any edit that a system call asks for.
     pub async fn check_may_edit(self: &Arc<Self>, file: &OpenFile, overwritten: Range<u64>) -> Result<()> {
         file.check_may_write()?;
+        self.note_edited(&file.node);
         if let Some(name) = file.opened_as.as_ref().filter(|_| overwritten.contains(&0)) {
             self.commit_checkpoint(name).await?;
         }
@@ -164,6 +183,12 @@ impl Tree {
             self.tenants.refuse_if_revoked(&file.grip.tenant).await?;
         }
         Ok(())
+    }
+
+    fn note_edited(&self, node: &Node) {
+        if self.writes_behind.load(Ordering::Relaxed) {
+            self.written.note_edited(node.inode);
+        }
     }
 
     /// As `wait_for_room`, but it tears no append. It also seals a full layer between two.
@@ -247,11 +272,14 @@ impl Tree {
             return Err(FuseError::STALE);
         }
         state.told_size = state.told_size.and_then(|told| edit.kernels_size_after(told));
-        if let Edit::Write { offset, .. } = &mut edit
+        if let Edit::Write { offset, data, .. } = &mut edit
             && is_displaced
         {
-            (*offset, state.pages.fresh) = (state.stat.size, Some(Default::default()));
-            state.displaced_appends += 1;
+            // The kernel keeps no page that it has only partly written, unless it had that already.
+            if state.pages.are_read || state.pages.fresh.is_some() || data.len() >= rustix::param::page_size() {
+                state.pages.fresh = Some(Default::default());
+            }
+            (*offset, state.displaced_appends) = (state.stat.size, state.displaced_appends + 1);
         }
         let appends = edit.appends_to(state);
         let sealed = state.sealed.len();
@@ -334,7 +362,7 @@ impl Tree {
         if let Some(oldest) = oldest {
             self.commit_through(node, oldest).await?;
         }
-        if self.buffers.bytes() <= BUFFERS_BYTES_MAX / 4 * 3 {
+        if self.buffers.bytes() <= PRESSED_BYTES || (self.is_transaction && self.park_layers().await) {
             return Ok(());
         }
         let began = Instant::now();
@@ -352,14 +380,45 @@ impl Tree {
         Ok(())
     }
 
+    /// Moves the bytes of all open layers to the local disk, unless one is large enough to send. Returns whether that has made room.
+    async fn park_layers(&self) -> bool {
+        let mut refused_at = self.parking.turn.lock().await;
+        if self.buffers.bytes() <= PRESSED_BYTES || refused_at.is_some_and(|at| at.elapsed() < PARKING_GAP) {
+            return self.buffers.bytes() <= PRESSED_BYTES;
+        }
+        let nodes = self.active_nodes();
+        let sizes =
+            Vec::from_iter(nodes.iter().filter_map(|it| it.state.lock().open.as_ref().map(Layer::bytes_in_memory)));
+        if sizes.iter().sum::<usize>() <= BUFFERS_BYTES_MAX / 2 || sizes.iter().any(|&it| it >= LAYER_BYTES_MAX / 4) {
+            return false;
+        }
+        let writes_of =
+            |node: &Arc<Node>| node.state.lock().open.as_mut().map(Layer::writes_in_memory).unwrap_or_default();
+        let writes = Vec::from_iter(nodes.iter().map(writes_of));
+        let Some(parked) = self.parking.park(writes.iter().flatten().map(|(_, data)| data.clone()).collect()).await
+        else {
+            *refused_at = Some(Instant::now());
+            return false;
+        };
+        let mut parked = parked.into_iter();
+        for (node, writes) in nodes.iter().zip(writes) {
+            let state = &mut *node.state.lock();
+            for ((offset, data), parked) in writes.into_iter().zip(&mut parked) {
+                state.open.iter_mut().for_each(|layer| layer.park(offset, &data, parked.clone()));
+            }
+        }
+        true
+    }
+
     /// Has the largest open layer commit, if those hold half the buffers. Returns whether any layer is on its way.
     fn make_room(self: &Arc<Self>) -> bool {
         let (mut open_bytes, mut largest, mut has_sealed) = (0, None, false);
         for node in self.active_nodes() {
             let state = node.state.lock();
-            let bytes = state.open.as_ref().filter(|_| state.loss.is_none()).map_or(0, |layer| layer.written_bytes);
+            let open = state.open.as_ref().filter(|_| state.loss.is_none());
+            let (bytes, in_memory) = open.map_or((0, 0), |layer| (layer.written_bytes, layer.bytes_in_memory()));
             (open_bytes, has_sealed) =
-                (open_bytes + bytes, has_sealed || (!state.sealed.is_empty() && state.loss.is_none()));
+                (open_bytes + in_memory, has_sealed || (!state.sealed.is_empty() && state.loss.is_none()));
             if !state.is_draining && largest.as_ref().is_none_or(|(most, _)| bytes > *most) {
                 largest = Some((bytes, node.clone()));
             }

@@ -97,6 +97,12 @@ impl Lock {
         let overlaps = self.range.start < other.range.end && other.range.start < self.range.end;
         self.kind == other.kind && overlaps && (self.is_exclusive || other.is_exclusive)
     }
+
+    /// Whether whoever has this has `other` too.
+    pub fn covers(&self, other: &Self) -> bool {
+        let contains = self.range.start <= other.range.start && other.range.end <= self.range.end;
+        self.kind == other.kind && contains && (self.is_exclusive || !other.is_exclusive)
+    }
 }
 
 /// Replaces all the advisory locks that a session has on one file, unless another session's are in the way.
@@ -109,6 +115,9 @@ pub struct SetLocks {
     pub locks: Vec<Lock>,
     /// Only asks what would be in the way.
     pub is_test: bool,
+    /// Whether its caller waits for the lock, and so gives way to earlier waiters that could have theirs now. With `is_test` it
+    /// takes a place in the queue for its one lock, and is answered when its turn has come, or after a second.
+    pub waits: bool,
 }
 
 #[cfg(test)]

@@ -107,8 +107,9 @@ pub struct LockHolder {
 
 impl LockHolder {
     /// Replaces all its locks on the file that `handle` opens, or else gives another's lock that is in the way.
-    pub async fn set_locks(&self, handle: &FsPath, locks: Vec<Lock>) -> Result<Option<Lock>> {
-        let (has_locks, answer) = (!locks.is_empty(), self.ask(handle, locks, false).await);
+    /// One who `waits` also finds the lock of an earlier waiter in the way.
+    pub async fn set_locks(&self, handle: &FsPath, locks: Vec<Lock>, waits: bool) -> Result<Option<Lock>> {
+        let (has_locks, answer) = (!locks.is_empty(), self.ask(handle, locks, false, waits).await);
         match &answer {
             Ok(None) if has_locks => _ = self.claim.get_or_init(|| self.client.login.claim(&self.session)),
             // Its claim must know.
@@ -120,12 +121,17 @@ impl LockHolder {
 
     /// Another's lock that would be in the way of this one.
     pub async fn test_lock(&self, handle: &FsPath, lock: Lock) -> Result<Option<Lock>> {
-        self.ask(handle, vec![lock], true).await
+        self.ask(handle, vec![lock], true, false).await
     }
 
-    async fn ask(&self, handle: &FsPath, locks: Vec<Lock>, is_test: bool) -> Result<Option<Lock>> {
+    /// Waits in the queue for this lock until it is worth asking again, which is within a second.
+    pub async fn await_turn(&self, handle: &FsPath, lock: Lock) -> Result<()> {
+        self.ask(handle, vec![lock], true, true).await.map(drop)
+    }
+
+    async fn ask(&self, handle: &FsPath, locks: Vec<Lock>, is_test: bool, waits: bool) -> Result<Option<Lock>> {
         let (session, number) = (self.session.id, LOCK_REQUESTS.fetch_add(1, Ordering::Relaxed));
-        let request = Request::SetLocks(SetLocks { session, handle: handle.clone(), number, locks, is_test });
+        let request = Request::SetLocks(SetLocks { session, handle: handle.clone(), number, locks, is_test, waits });
         match self.client.request(&request).await? {
             Response::InTheWay(lock) => Ok(lock),
             _ => Err(unexpected()),

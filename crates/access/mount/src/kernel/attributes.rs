@@ -64,7 +64,7 @@ impl KernelRequests {
             self.tree.refresh(self.caller(request), &node).await?;
         }
         node.check_may_be_followed(handle, request.thread)?;
-        let size = node.size_when_grown().await;
+        let size = node.size_when_grown(if handle.is_some() { DOOR_TIME_MAX } else { self.tree.timeout }).await;
         let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
         Ok(self.attributes(&Stat { size, ..stat }))
     }

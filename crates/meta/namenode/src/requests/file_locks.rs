@@ -10,6 +10,7 @@ use pactfs_types::{Error, Identity, InodeId, SessionId};
 
 use crate::admission::Applicant;
 use crate::coordinator::Coordinator;
+use crate::file_locks::POLL_TIME;
 use crate::sessions::Session;
 
 impl Coordinator {
@@ -30,6 +31,15 @@ impl Coordinator {
         };
         if request.locks.len() > LOCKS_MAX {
             return Err(Error::no_space(format!("a client may lock at most {LOCKS_MAX} ranges of one file")).into());
+        }
+        if let ([lock], true) = (&request.locks[..], request.is_test && request.waits) {
+            let _waiter = self.admit_lease_request(&session.user.name)?;
+            let turn = self.unless_deposed(self.file_locks.await_turn(handle.inode, session.id, lock.clone()));
+            return self
+                .host
+                .timeout(POLL_TIME, turn)
+                .await
+                .map_or(Ok(Some(lock.clone())), |turn| Ok(turn.map(|()| None)?));
         }
         self.check_ledger_room(&session.user, request.locks.len())?;
         let _permit = self.commit_admission.admit(applicant, &session.user.name).await?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use pactfs_client::{Client, Options};
+use pactfs_client::{Client, Files, Options};
 use pactfs_host::{Connection, Frame, FrameSender, Host, Listener, Network};
 use pactfs_mount::{Mount, Scope};
 use pactfs_net::TlsNetwork;
@@ -156,4 +156,25 @@ fn an_open_file_keeps_its_own_bytes_across_a_failover_and_nobody_elses() {
     assert!(read == own);
     drop(file);
     await_pinned(0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_asks_nothing_about_a_name_that_a_folder_of_its_own_lacks() {
+    let Some(cluster) = block_in_place(|| cluster(&[])) else { return };
+    let (config, requests) = (cluster.client_config().unwrap(), Requests::default());
+    let network = Recording { sound: TlsNetwork::new(&config.credentials).unwrap(), requests: requests.clone() };
+    let client = Client::new(Host::current(), Arc::new(network), &config.roster, Options::default());
+    let (txn, folder) = (client.begin().await.unwrap(), cluster.scratch().join("mount"));
+    fs::create_dir(&folder).unwrap();
+    let mount = Mount::start(Scope::Transaction(Files::clone(&txn)), &folder).await.unwrap();
+    mount.write_behind();
+    block_in_place(|| {
+        cluster.sh("mkdir mount/d; cd mount/d; touch made; ln made linked; ln -s made link; touch ../f; mv ../f moved");
+        requests.lock().clear();
+        let found = cluster
+            .sh("cd mount/d; for name in made linked link moved absent{1..50}; do test ! -e $name || echo $name; done");
+        assert_eq!(found, "made\nlinked\nlink\nmoved\n");
+    });
+    let asked = format!("{:?}", requests.lock());
+    assert!(asked.contains("linked") && !asked.contains("absent"), "{asked}");
 }

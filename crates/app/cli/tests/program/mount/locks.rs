@@ -270,3 +270,26 @@ fn two_descriptors_that_opened_different_versions_write_under_their_locks() {
     let Some(said) = said_by(program) else { return };
     assert_eq!(said, "1 1\nNO..\n");
 }
+
+/// Nothing shows when a waiter has taken its place, so each is given a second for that.
+#[test]
+fn mounts_get_a_lock_in_the_order_in_which_they_asked() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let _mounted = ["0", "1", "2", "3", "4", "5"].map(|name| Mounted::new(&cluster, name));
+    cluster.put("/f", b"");
+    let program = r#"
+        def take(mount):
+            fcntl.flock(files[mount], fcntl.LOCK_EX)
+            order.append(mount)
+            fcntl.flock(files[mount], fcntl.LOCK_UN)
+        files, orders = [open(f"{mount}/f") for mount in range(6)], []
+        # A machine that stalls for a second may swap two. By chance, one round in 120 is in order.
+        while [1, 2, 3, 4, 5] not in orders and len(orders) < 4:
+            orders.append(order := [])
+            fcntl.flock(files[0], fcntl.LOCK_EX)
+            waiters = [threading.Thread(target=take, args=[mount]) for mount in range(1, 6)]
+            [(it.start(), time.sleep(1)) for it in waiters]
+            fcntl.flock(files[0], fcntl.LOCK_UN), [it.join() for it in waiters]
+        print(*order)"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "1 2 3 4 5\n");
+}

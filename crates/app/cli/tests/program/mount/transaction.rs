@@ -117,3 +117,37 @@ fn a_doomed_command_is_stopped_before_it_sees_an_error() {
     let run = format!("({changer}) & ! pactfs run --mount -- bash -c '{command}' 2> said | cat; grep -q conflict said");
     assert_eq!(cluster.sh(&format!("set -o pipefail; {run}")), "");
 }
+
+#[test]
+fn a_transactions_changes_are_no_older_than_what_was_made_of_the_old_bytes_meanwhile() {
+    let program = r#"
+        script = "cd $PACTFS_MOUNT; echo > first; printf new > f; echo > later; echo > chosen; touch -d @5 chosen; echo; read _"
+        writer = subprocess.Popen(["pactfs", "run", "--mount", "--", "sh", "-c", script], stdin=-1, stdout=-1)
+        writer.stdout.readline()
+        sh("cat here/f > here/target")
+        writer.communicate(b"\n")
+        stats = {name: os.stat(f"here/{name}") for name in os.listdir("here")}
+        print(*sorted(stats, key=lambda it: stats[it].st_mtime_ns), min(stats, key=lambda it: stats[it].st_ctime_ns))"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "chosen first target f later target\n");
+}
+
+/// Over twice the mount's buffers, dealt out in turn.
+#[test]
+fn files_that_are_written_side_by_side_get_one_block_each_and_can_be_read_meanwhile() {
+    let layout = pactfs_types::config::Layout { block_bytes: 4 << 20, ..crate::support::small().layout };
+    let shape = pactfs_cluster::ClusterShape { layout, ..crate::support::small() };
+    let Some(cluster) = super::cluster_with(shape, &["python3"]) else { return };
+    let program = r#"
+        files = [open(f"{os.environ['PACTFS_MOUNT']}/{n}", "w+b", 0) for n in range(300)]
+        part = lambda n, turn: b"%3d %3d\n" % (n, turn) * 4096
+        for turn in range(64):
+            for n, file in enumerate(files):
+                file.write(part(n, turn))
+        os.pwrite(files[7].fileno(), b"patched!", 8), os.posix_fadvise(files[7].fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        whole = b"".join(part(7, turn) for turn in range(64))
+        assert os.pread(files[7].fileno(), 4 << 20, 0) == whole[:8] + b"patched!" + whole[16:]
+        open("expected", "wb").write(whole[:8] + b"patched!" + whole[16:])"#;
+    cluster.sh(&format!("pactfs run --mount -- {}; pactfs cat /7 | cmp - expected", super::python(&cluster, program)));
+    assert_eq!(cluster.json("df")["blocks"], 300);
+}

@@ -1,0 +1,74 @@
+//! The times of a transaction's files, which others see only when it commits.
+//!
+//! Whoever has meanwhile made something of a file's old bytes must find the file newer than that, as `make` does by its mtime.
+//! So from the first change to an older file on, all mtimes move to the end, in their order. Earlier new files keep theirs, as if
+//! they had been renamed into place: programs record those, as Python does in each `.pyc`. Every ctime moves, for `tar -g`.
+
+use pactfs_types::InodeId;
+use pactfs_types::op::{AttributeChange, Op, held_path};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+
+use crate::attributes::now_ns;
+use crate::stats::{last_stat, stat_op};
+use crate::tenants::Tenants;
+use crate::tree::Tree;
+
+const STEPS_AT_ONCE: usize = 1024;
+
+#[derive(Default)]
+pub struct WrittenFiles(Mutex<Written>);
+
+#[derive(Default)]
+struct Written {
+    made: FxHashSet<InodeId>,
+    older: FxHashSet<InodeId>,
+    /// When one of those was first written.
+    since_ns: Option<i64>,
+}
+
+impl WrittenFiles {
+    pub fn note_made(&self, file: InodeId) {
+        self.0.lock().made.insert(file);
+    }
+
+    /// Call this before the edit takes its time.
+    pub fn note_edited(&self, file: InodeId) {
+        let written = &mut *self.0.lock();
+        if !written.made.contains(&file) && written.older.insert(file) {
+            written.since_ns.get_or_insert_with(now_ns);
+        }
+    }
+}
+
+impl Tree {
+    /// Call this when all writes are in the transaction. A file that has been removed since is passed over.
+    pub async fn restamp(&self) -> pactfs_types::Result<()> {
+        let (Tenants::One(tenant), Written { made, older, since_ns }) =
+            (&self.tenants, std::mem::take(&mut *self.written.0.lock()))
+        else {
+            return Ok(());
+        };
+        let mut files = Vec::from_iter(made.into_iter().chain(older).map(|file| (None, held_path(file))));
+        for some in files.chunks_mut(STEPS_AT_ONCE).filter(|_| since_ns.is_some()) {
+            let stats = tenant.files.run_steps(some.iter().map(|(_, path)| vec![stat_op(path)]).collect()).await?;
+            for ((mtime_ns, _), stat) in some.iter_mut().zip(stats) {
+                let stat = stat.ok().and_then(|answers| last_stat(answers).ok());
+                *mtime_ns = stat.map(|it| it.mtime_ns).filter(|&ns| Some(ns) >= since_ns && ns <= now_ns());
+            }
+        }
+        let mut times = Vec::from_iter(files.iter().filter_map(|(mtime_ns, _)| *mtime_ns));
+        times.sort_unstable();
+        let end_ns = now_ns();
+        let step = |(mtime_ns, path): &(Option<i64>, pactfs_types::FsPath)| {
+            let mtime_ns = mtime_ns.map(|ns| end_ns + times.partition_point(|&other| other < ns) as i64);
+            let change =
+                AttributeChange { mtime_ns, ctime_ns: mtime_ns.or(Some(end_ns)), ..AttributeChange::default() };
+            vec![Op::SetAttributes { path: path.clone(), change }]
+        };
+        for some in files.chunks(STEPS_AT_ONCE) {
+            tenant.files.run_steps(some.iter().map(step).collect()).await?;
+        }
+        Ok(())
+    }
+}
