@@ -18,12 +18,12 @@ A file that was written at 2 MiB/s went from 0% of its bytes coded to 100%. Sixt
 ## A transaction that writes thousands of files at once
 
 With 8,000 files the buffers filled at 32 KiB a file. Each such layer became a block, and the transaction ran out of metadata at 6 GiB. Letting files share a block would still cost a row for each piece.
-So a transaction's mount parks all open layers in a local file when its buffers fill, and no longer sends a layer for being 5 s old. The file is not synced, since most of it may never reach the disk, and has checksums instead. DEMUX
+So a transaction's mount parks all open layers in a local file when its buffers fill, and no longer sends a layer for being 5 s old. The file is not synced, since most of it may never reach the disk, and has checksums instead. Those 8,000 files then took 7.1 GiB, in 8,000 blocks.
 The limit is still there: past 16 GiB of parked bytes, or a quarter of the free space, the layers go as they are.
 
 ## Small files in `run --mount`
 
-`tar x` cost a lookup and a create for each file. As root it also set each mode, which first waited for the file's bytes to reach the datanodes. Now a folder that the transaction has made answers for missing names itself, and the mode does not wait. TARX
+`tar x` cost a lookup and a create for each file. As root it also set each mode, which first waited for the file's bytes to reach the datanodes. Now a folder that the transaction has made answers for missing names itself, and the mode does not wait. Under `strace`, a mode took 0.63 ms where the optimised build before had taken 0.88, and the whole of `tar x` was not measurably faster.
 The create is still a request. Deferring it needs the new inode's number in advance, and a command that shares the transaction could take that number. It needs a way to reserve numbers, which has not been built.
 
 ## Waiters for a lock

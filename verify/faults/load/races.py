@@ -251,7 +251,7 @@ class Race:
             self.seen[0]["total"] = int(self._text("counter"))
 
     def lock_beside_reader(self) -> None:
-        """A reader takes no lock, and is halfway through a version that the other mount rewrites. Its neighbour locks a later one."""
+        """A reader with no lock is halfway through a version that the other mount rewrites. Its neighbour locks a later one."""
         number = 0
 
         def read_slowly(reader: int, head: bytes) -> None:

@@ -13,8 +13,8 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `own_folders`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `live`, `pages`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | taking turns with other clients |
+//! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | taking turns with other clients |
 //! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -59,6 +59,7 @@ mod open_file;
 mod opener;
 mod opening;
 mod own_folders;
+mod page_notes;
 mod pages;
 mod parking;
 mod paths;
@@ -85,6 +86,7 @@ mod upkeep;
 mod wal;
 mod withdrawing;
 mod writing;
+mod written_files;
 
 use pactfs_client::{Client, Files};
 

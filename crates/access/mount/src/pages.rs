@@ -8,7 +8,6 @@
 //! afterwards check that its pages have gone. `FUSE_NOTIFY_INVAL_INODE` could skip such pages, but a process that is killed
 //! during that call waits for its own answer for good.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
@@ -16,7 +15,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use rangemap::RangeSet;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -33,46 +31,6 @@ use crate::tree::Tree;
 const STALL_TIMES: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(64);
 const LOOK_GAP: Duration = Duration::from_millis(1);
 const SIZE_LOOK_GAPS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
-
-#[derive(Default)]
-pub struct Pages {
-    /// Whether the kernel may have any.
-    pub are_cached: bool,
-    /// Whether a `READ` has been answered since they were last dropped. A page that was only written is seldom mapped.
-    pub are_read: bool,
-    /// How many callers are dropping them. Meanwhile every `READ` is held.
-    droppers: usize,
-    /// The `READ`s that wait, by offset and tick, each with its end and a way to have it answered at once.
-    held: BTreeMap<(u64, u64), (u64, oneshot::Sender<()>)>,
-    /// What has been answered during this purge, and is not yet known to have been dropped again.
-    answered: RangeSet<u64>,
-    /// While the pages of an earlier version are being dropped: the ranges that have been read from this one.
-    pub fresh: Option<RangeSet<u64>>,
-}
-
-impl Pages {
-    /// The kernel asks only for pages that it lacks.
-    pub fn note_missing(&mut self, range: Range<u64>) {
-        self.answered.remove(range);
-    }
-
-    pub fn note_read(&mut self, range: Range<u64>) {
-        (self.are_cached, self.are_read) = (true, true);
-        self.fresh.iter_mut().for_each(|fresh| fresh.insert(range.clone()));
-    }
-
-    /// Whether pages that are written back from here may be of an earlier version.
-    pub fn may_be_outdated(&self, range: &Range<u64>) -> bool {
-        self.fresh.as_ref().is_some_and(|fresh| fresh.gaps(range).next().is_some())
-    }
-
-    fn answer_highest(&mut self) {
-        if let Some(((start, _), (end, answer))) = self.held.pop_last() {
-            self.answered.insert(start..end);
-            _ = answer.send(());
-        }
-    }
-}
 
 /// While it lasts a node gets no page.
 pub struct Emptied<'n>(&'n Node);

@@ -4,49 +4,20 @@
 //! So from the first change to an older file on, all mtimes move to the end, in their order. Earlier new files keep theirs, as if
 //! they had been renamed into place: programs record those, as Python does in each `.pyc`. Every ctime moves, for `tar -g`.
 
-use pactfs_types::InodeId;
 use pactfs_types::op::{AttributeChange, Op, held_path};
-use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 
 use crate::attributes::now_ns;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::Tenants;
 use crate::tree::Tree;
+use crate::written_files::Written;
 
 const STEPS_AT_ONCE: usize = 1024;
-
-#[derive(Default)]
-pub struct WrittenFiles(Mutex<Written>);
-
-#[derive(Default)]
-struct Written {
-    made: FxHashSet<InodeId>,
-    older: FxHashSet<InodeId>,
-    /// When one of those was first written.
-    since_ns: Option<i64>,
-}
-
-impl WrittenFiles {
-    pub fn note_made(&self, file: InodeId) {
-        self.0.lock().made.insert(file);
-    }
-
-    /// Call this before the edit takes its time.
-    pub fn note_edited(&self, file: InodeId) {
-        let written = &mut *self.0.lock();
-        if !written.made.contains(&file) && written.older.insert(file) {
-            written.since_ns.get_or_insert_with(now_ns);
-        }
-    }
-}
 
 impl Tree {
     /// Call this when all writes are in the transaction. A file that has been removed since is passed over.
     pub async fn restamp(&self) -> pactfs_types::Result<()> {
-        let (Tenants::One(tenant), Written { made, older, since_ns }) =
-            (&self.tenants, std::mem::take(&mut *self.written.0.lock()))
-        else {
+        let (Tenants::One(tenant), Written { made, older, since_ns }) = (&self.tenants, self.written.take()) else {
             return Ok(());
         };
         let mut files = Vec::from_iter(made.into_iter().chain(older).map(|file| (None, held_path(file))));

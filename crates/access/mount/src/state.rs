@@ -17,7 +17,7 @@ use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::opener::Opener;
-use crate::pages::Pages;
+use crate::page_notes::Pages;
 use crate::spill::Spill;
 use crate::tenants::Grip;
 

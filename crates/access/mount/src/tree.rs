@@ -28,13 +28,13 @@ use crate::own_folders::OwnFolders;
 use crate::parking::Parking;
 use crate::paths::{PathLocks, lock_paths};
 use crate::read_ahead::ReadAheadBudget;
-use crate::restamping::WrittenFiles;
 use crate::site_links::SiteLinks;
 use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::{Asked, Threads};
 use crate::trouble::Trouble;
+use crate::written_files::WrittenFiles;
 use crate::{Caching, Scope};
 
 pub struct Tree {
