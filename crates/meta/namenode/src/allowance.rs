@@ -46,6 +46,8 @@ pub(crate) struct Allowance {
     /// A permit for each write of the user's large commits that are under way.
     pub scattered_writes: Arc<Semaphore>,
     pub lease_requests: Arc<Semaphore>,
+    /// As many again wait for locks. They must not keep a lock's holder from its file's lease.
+    pub lock_waits: Arc<Semaphore>,
     /// The user's rows in the reserve: the sum of the two below.
     rows: usize,
     next_slow_row: Instant,
@@ -61,6 +63,7 @@ impl Allowance {
             long_commits: Arc::new(Semaphore::new(1)),
             scattered_writes: Arc::new(Semaphore::new(SCATTERED_WRITES_MAX)),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
+            lock_waits: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
             next_slow_row: Instant::default(),
             of_open_sessions: BTreeMap::new(),

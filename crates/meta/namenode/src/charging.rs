@@ -57,6 +57,12 @@ impl Coordinator {
         admitted.map_err(|_| Refusal::Busy(format!("{user} is waiting for too many mapped files")))
     }
 
+    /// A mount that is refused goes on asking for its lock, with no place in the queue.
+    pub(crate) fn admit_lock_wait(&self, user: &str) -> Result<OwnedSemaphorePermit, pactfs_types::Error> {
+        let admitted = self.with_allowance(user, |it| it.lock_waits.clone()).try_acquire_owned();
+        admitted.map_err(|_| pactfs_types::Error::no_space(format!("{user} is waiting for too many locks")))
+    }
+
     /// Refuses a request that would add `rows` to the ledger, if its user has had his share of the reserve.
     pub(crate) fn check_ledger_room(&self, user: &User, rows: usize) -> Result<(), Refusal> {
         if rows == 0 || user.superuser || !self.reserve.is_short_of(rows * ROW_BYTES) {

@@ -33,7 +33,7 @@ impl Coordinator {
             return Err(Error::no_space(format!("a client may lock at most {LOCKS_MAX} ranges of one file")).into());
         }
         if let ([lock], true) = (&request.locks[..], request.is_test && request.waits) {
-            let _waiter = self.admit_lease_request(&session.user.name)?;
+            let _waiter = self.admit_lock_wait(&session.user.name)?;
             let turn = self.unless_deposed(self.file_locks.await_turn(handle.inode, session.id, lock.clone()));
             return self
                 .host
