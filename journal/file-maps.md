@@ -44,6 +44,8 @@ Both programs have patch rows. They ran in turns on 8 cores of a busy machine, w
 
 The second program also has [queries at members](member-reads.md). The first row's 31 is by design, and its 0 is held by a test.
 
+With the bitmap ignored, 31 of the simulator's 80 seeds with patches fail, and so does the datanode's test of what a map shows.
+
 **That night is no quicker.** Its few workers already served most reads from the cache. The gain is for large clusters, where the cache is cold, and it has not been measured there.
 
 The one call to a member that is left locates the task's input. A patch task still reads 32 times from datanodes in a row, since its program asks for each range only after the last.

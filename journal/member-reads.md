@@ -50,6 +50,19 @@ On 8 cores the ranges overlapped: 31,000 and 81,000 before, and 47,000 and 59,00
 **The total rose by a quarter.** A member's profile is flat, and is led by lookups in the store. We think that is because the benchmark stats each file only five times, and
 each namenode now pays for its own first read of it. So one machine cannot show the threefold gain that three could give, and we have not run three.
 
+The troubled night at scale 0.25, on 8 cores of a machine whose load was about 100, gave analysts a p99 of 56, 140 and 43 ms, against 0.7.0's 117, 54 and 51. That shows no gain.
+
+## What the tests catch
+
+Each rule was broken in turn.
+
+| broken | caught by |
+|---|---|
+| the wait for the log's end | a script, and 13 of the simulator's 450 seeds |
+| the confirmation | 2 of those seeds |
+| showing no more than the coordinator | a script |
+| reading only past the last batch that forgot | no seed, so the replica now has two tests of that lock |
+
 ## A count that read zero
 
 `member_calls_per_task` was 0 in the night of 93,633 tasks. The benchmark asked each member for its counters once, for 5 s, and left out any that did not answer, in silence.

@@ -75,3 +75,23 @@ impl ConfirmedRead {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_read_waits_until_its_position_is_past_the_last_batch_that_forgot_versions() {
+        let following = Arc::new(Following::new(Epoch::default(), Arc::new(RwLock::new(Position(7)))));
+        let read = ConfirmedRead { following: following.clone(), includes: Position(5) };
+        let position_at = |readable| {
+            following.advance(Position(readable));
+            Some(read.point().now_or_never()?.map(|point| point.position.0))
+        };
+        assert_eq!([4, 6, 7].map(position_at), [None, None, Some(Some(7))]);
+        following.end();
+        assert_eq!(position_at(8), Some(None));
+    }
+}

@@ -12,6 +12,7 @@ use harness::{ARBITERS, Cluster, NAMENODES, batch, commit};
 use pactfs_host::{Frame, Network};
 use pactfs_net::TlsNetwork;
 use pactfs_replica::{Config, Deposed};
+use pactfs_types::batch::{Batch, Mutation};
 use pactfs_types::{Identity, Position, Role};
 
 /// A cluster, and the keys whose commits it has acknowledged.
@@ -615,4 +616,36 @@ async fn a_commit_that_looks_aborted_can_be_recovered_after_a_checkpoint_has_rep
 async fn a_commit_that_looks_aborted_can_be_recovered_after_its_log_was_set_aside() {
     a_commit_outlasts_restores(false, |folder| fs::remove_file(folder.join("disk/log/000000000001.segment")).unwrap())
         .await;
+}
+
+#[test]
+fn a_member_forgets_no_version_while_a_read_is_using_it() {
+    run(async |trial| {
+        let cluster = &trial.cluster;
+        let put = Mutation::Put { key: "row".into(), value: Some("value".into()) };
+        commit(&cluster.leaderships, Batch { mutations: vec![put.clone()] }).await;
+        let (store, point) = loop {
+            let [_, member, _] = cluster.whole().await;
+            let (replica, store) = cluster.nodes[&member].namenode.as_ref().unwrap();
+            cluster.leader().await.1.let_members_read();
+            if let Some(read) = replica.confirm_as_member().await
+                && let Some(point) = read.point().await
+            {
+                break (store, point);
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
+        let position = point.position;
+        let from = store.get(b"row", position).expect("it was acknowledged").written;
+        let forgetting = Batch { mutations: vec![put, Mutation::Forget { key: "row".into(), from }] };
+        cluster.leader().await.1.append(forgetting.clone());
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert!(store.get(b"row", position).is_some());
+
+        drop(point);
+        commit(&cluster.leaderships, forgetting).await;
+        while store.get(b"row", position).is_some() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
 }
