@@ -48,7 +48,7 @@ class Archive:
         return archive
 
     def _read_in_a_crowd(self, draw: Random) -> None:
-        """Readers on many of the datanodes' machines want one file at once, and so take it through the datanodes of those machines."""
+        """Readers on many of the datanodes' machines want one file at once, and so their reads are routed."""
         self._load.rest(draw.uniform(0, 3))
         hosts = sorted({it["host"] for it in (self._load.program.report("df") or {}).get("datanodes", [])})
         (path, data), program = self.store(draw.randbytes(HOT_BYTES)), self._load.observer.program

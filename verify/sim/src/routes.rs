@@ -30,6 +30,8 @@ pub fn adjust(knobs: &mut Knobs, dice: &Dice) {
     knobs.namenode.layout.block_bytes = dice.pick(&[PART_BYTES + 5000, 3 * PART_BYTES]);
     knobs.clients.clear();
     for datanode in &mut knobs.datanodes {
+        // A block of several parts cannot be stored through a queue that takes only one.
+        datanode.tunables.queue_bytes_max = 64 << 20;
         datanode.tunables.crowd_machines_min = 1;
         datanode.tunables.routed_bytes_max = dice.pick(&[0, 1 << 20, 1 << 28, 1 << 28]);
     }
