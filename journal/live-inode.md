@@ -44,6 +44,7 @@ The kernel picks an append's offset before it asks, and shows the bytes there. W
 | Pass each append through a private inode, and repeat it on the shared one under the lease | The same waits, and a thread for each append. |
 
 So they have different nodes, and the reader's shows only what has committed. The cost is on one mount: a read at the end makes the mount's own appends commit, and each open beside an appender takes a second lookup.
+At first `cat` could chase a steady appender for good, since each catch-up took long enough for more to be written. So a reader that has been outrun pauses the appenders for its next catch-up, and for 20 ms more.
 A seek to the end has the lock that the door needs to grow the node, so it waits 250 ms and then moves the node the other way, which drops its pages. After the file has been removed, the door repeats each append on the readers' node.
 
 ## Promising no more than a disk

@@ -22,6 +22,8 @@ use crate::tree::Tree;
 
 /// A node whose lock does not come free in this time is taken to be in a seek, which has that while it asks for the size.
 const SEEK_TIME: Duration = Duration::from_millis(250);
+/// How long writers stay paused after a reader has caught up with them, so that it can read to the end.
+const PAUSE_TIME: Duration = Duration::from_millis(20);
 
 impl State {
     pub fn is_only_read(&self) -> bool {
@@ -77,7 +79,7 @@ impl Tree {
         thread: Option<u32>,
         may_be_in_seek: bool,
     ) {
-        let (began, edited_at) = (self.tick(), node.shared.edited_at.load(Ordering::SeqCst));
+        let edited_at = node.shared.edited_at.load(Ordering::SeqCst);
         let reader = {
             let state = node.state.lock();
             let is_behind = state.caught_up_at < edited_at || state.owes_a_move;
@@ -85,6 +87,15 @@ impl Tree {
             state.files.first().filter(|_| is_due).map(|it| it.handle)
         };
         let Some(reader) = reader.and_then(|handle| self.file(handle).ok()) else { return };
+        // Beside a steady writer a reader would never find the end. So if one has written during its last try, it is paused.
+        let (is_outrun, mut paused) = (node.state.lock().is_outrun, Vec::new());
+        for other in self.versions_of(node) {
+            let is_written = other.state.lock().has_writers();
+            if is_outrun && is_written && thread.is_some() {
+                paused.extend(self.door.hold(&other, 4 * SEEK_TIME).await);
+            }
+        }
+        let began = self.tick();
         for other in self.versions_of(node).into_iter().filter(|other| other.state.lock().is_dirty()) {
             self.await_seal(&other, thread, self.timeout).await;
             _ = self.commit(&other).await;
@@ -92,6 +103,13 @@ impl Tree {
         if self.take_newest(&reader, may_be_in_seek).await.is_ok() {
             let state = &mut *node.state.lock();
             state.caught_up_at = state.caught_up_at.max(began);
+            state.is_outrun = node.shared.edited_at.load(Ordering::SeqCst) > began;
+        }
+        if !paused.is_empty() {
+            tokio::spawn(async move {
+                tokio::time::sleep(PAUSE_TIME).await;
+                drop(paused);
+            });
         }
     }
 

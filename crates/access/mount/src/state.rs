@@ -85,6 +85,8 @@ pub struct State {
     /// If so: the tick up to which it has this mount's edits, and whether one of those that it lacks is not an append.
     pub caught_up_at: u64,
     pub owes_a_move: bool,
+    /// Whether more was written while it last caught up.
+    pub is_outrun: bool,
     /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
     pub moves: u64,
     pub moved_at: u64,
@@ -166,6 +168,7 @@ impl State {
             is_follower: false,
             caught_up_at: 0,
             owes_a_move: false,
+            is_outrun: false,
             moves: 0,
             moved_at: 0,
             is_shedding: false,

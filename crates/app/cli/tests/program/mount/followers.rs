@@ -53,3 +53,17 @@ fn they_see_each_append_at_once_even_after_the_log_has_been_removed() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "b'1' True\n".repeat(2));
 }
+
+#[test]
+fn they_reach_the_end_beside_an_appender_that_never_pauses() {
+    let program = r#"
+        writer = subprocess.Popen(["sh", "-c", "while echo line; do :; done >> here/f"])
+        try:
+            while os.path.getsize("here/f") < 1000:
+                pass
+            print(*[sh("timeout 100 cat here/f")[:6] == "0line\n" for _ in range(3)])
+        finally:
+            writer.kill(), writer.wait()"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True True True\n");
+}
