@@ -171,6 +171,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [five-hundred-machines](five-hundred-machines.md) | What happens when those nodes each have a machine of their own? |
 | [full-size](full-size.md) | Where does the night's time go on 500 storage nodes, with 0.7.0? |
 | [full-size-first-changes](full-size-first-changes.md) | And where does it go after streams, fewer calls and leases? |
+| [full-size-patches-and-routes](full-size-patches-and-routes.md) | What do 500 nodes wait for after patch rows, the new shuffle and routes? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [security](security.md) | What can a hostile peer do? |
 | [revocation](revocation.md) | How is one key shut out of a thousand nodes, and what may a worker do, at almost no cost to a task? |
