@@ -1,4 +1,4 @@
-//! Making, listing and revoking [tokens](crate::tokens), and the list of gateways that take them.
+//! Making, listing and revoking [tokens], and the list of gateways that take them.
 //!
 //! A query shows its token each time. A session keeps the rights with which it was opened, so the batch that revokes a
 //! token also ends its sessions, and upkeep ends those of a token that has expired.
