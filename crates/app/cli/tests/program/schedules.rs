@@ -74,6 +74,19 @@ fn its_first_snapshot_is_there_when_setting_it_returns() {
     }
 }
 
+/// A removed file is taken apart up to 0.1 s later, and the pauses put some of the snapshots within that time.
+#[test]
+fn one_keeps_no_bytes_of_a_file_that_was_removed_just_before() {
+    let cluster = Cluster::new();
+    for nth in 0..50 {
+        cluster.sh(&format!("head -c 100K /dev/urandom | pactfs put - /file; sleep 0.{:02}; pactfs rm /file", nth / 2));
+        make_once(&cluster, &format!("s{nth}"));
+        cluster.sh(&format!("pactfs snapshot schedule remove s{nth}"));
+    }
+    assert_eq!(cluster.json("df")["snapshots"]["all"], 50);
+    eventually("nothing is pinned", || cluster.json("df")["pinned_bytes"] == 0);
+}
+
 #[test]
 fn only_an_administrator_sets_one_and_only_within_the_limits() {
     let cluster = Cluster::new();

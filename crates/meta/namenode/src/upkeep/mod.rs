@@ -93,12 +93,19 @@ impl Coordinator {
     async fn do_deferred_work_forever(self: Arc<Self>) -> Result<(), Deposed> {
         loop {
             self.host.sleep(self.config.upkeep_pause).await;
-            while ReadView::newest(&self.store).counters().has_deferred_work()
-                && let Some(rows) = self.reserve.admit_upkeep(self.config.upkeep_rows, &self.pins)
-            {
-                self.pipeline.submit(move |draft| draft.do_deferred_work(rows)).await?;
-            }
+            self.do_deferred_work(usize::MAX).await?;
         }
+    }
+
+    /// Stops sooner if none is left, or the disks have no room for it.
+    async fn do_deferred_work(&self, rounds_max: usize) -> Result<(), Deposed> {
+        for _ in 0..rounds_max {
+            let has_work = ReadView::newest(&self.store).counters().has_deferred_work();
+            let admit = || self.reserve.admit_upkeep(self.config.upkeep_rows, &self.pins);
+            let Some(rows) = has_work.then(admit).flatten() else { break };
+            self.pipeline.submit(move |draft| draft.do_deferred_work(rows)).await?;
+        }
+        Ok(())
     }
 
     async fn forget_outcomes_forever(self: Arc<Self>) -> Result<(), Deposed> {

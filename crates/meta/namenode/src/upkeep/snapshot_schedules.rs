@@ -26,6 +26,8 @@ const DATING_PAUSE: Duration = Duration::from_secs(1);
 const SHEDDING_PAUSE: Duration = Duration::from_secs(5);
 /// On disks with no byte free, any gain is over a tenth of what is.
 const GAIN_BYTES_MIN: u64 = 64 << 10;
+/// How much deferred work a snapshot waits for. Taking a huge tree apart must not hold up a schedule.
+const DEFERRED_ROUNDS_MAX: usize = 64;
 const ALERT_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(Clone, Copy)]
@@ -92,6 +94,8 @@ impl Coordinator {
     }
 
     async fn serve_schedules(self: &Arc<Self>, ages: SnapshotAges) -> Result<(), Deposed> {
+        // A snapshot keeps the rows and blocks of a removed file that has not been taken apart yet, though it cannot show it.
+        self.do_deferred_work(DEFERRED_ROUNDS_MAX).await?;
         let (earlier, pins) = (self.scheduled_snapshots().await, self.pins.clone());
         // With no batch in flight, every removal after this position finds the snapshot, and leaves its tombstone.
         let serving = self.pipeline.submit_alone(move |draft| {
