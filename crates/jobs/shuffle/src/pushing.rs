@@ -26,16 +26,17 @@ pub(crate) struct Push<'a> {
     pub cuts: Vec<Cut>,
 }
 
-/// Pushes runs as they come, until it has pushed `bytes_max`. That is as much as a worker has room to receive, so that few pushes
+/// Pushes runs as they come, until it has pushed `inbox_bytes`. That is as much as a worker has room to receive, so that few pushes
 /// are refused. `send` returns whether the home has taken one.
 pub(crate) async fn push_runs<'a, F: Future<Output = bool> + 'a>(
     job_runs: &JobRuns,
     plan: &'a PushPlan,
     mut homes: Vec<&'a Home>,
-    mut bytes_max: u64,
+    inbox_bytes: u64,
     send: impl Fn(Push<'_>) -> F,
 ) {
-    let mut pushed = FxHashSet::default();
+    let (mut pushed, mut bytes_max) = (FxHashSet::default(), inbox_bytes);
+    let share_bytes = inbox_bytes / plan.pushers_max().max(1) as u64;
     while !homes.is_empty() && bytes_max > 0 {
         let (mut runs, mut bytes) = (job_runs.held(), 0);
         runs.retain(|run| {
@@ -49,7 +50,7 @@ pub(crate) async fn push_runs<'a, F: Future<Output = bool> + 'a>(
             continue;
         }
         let at_once = (UNDER_WAY_BYTES / bytes_per_home.max(1)).clamp(1, HOMES_AT_ONCE_MAX) as usize;
-        let pushes = Vec::from_iter(homes.iter().map(|&home| push_to(job_runs, plan, home, &runs, &send)));
+        let pushes = Vec::from_iter(homes.iter().map(|&home| push_to(job_runs, plan, home, &runs, share_bytes, &send)));
         homes =
             stream::iter(pushes).buffer_unordered(at_once).collect::<Vec<_>>().await.into_iter().flatten().collect();
         bytes_max = bytes_max.saturating_sub(bytes);
@@ -57,18 +58,21 @@ pub(crate) async fn push_runs<'a, F: Future<Output = bool> + 'a>(
     }
 }
 
-/// Halves the runs, and then the partitions, until each push is small enough. Returns the home if it has taken them all.
+/// Halves the runs, and then the partitions, until each push is small enough, and within `share_bytes`. Returns the home if it
+/// has taken them all.
 async fn push_to<'a, F: Future<Output = bool>>(
     job_runs: &JobRuns,
     plan: &PushPlan,
     home: &'a Home,
     runs: &[RunId],
+    share_bytes: u64,
     send: impl Fn(Push<'_>) -> F,
 ) -> Option<&'a Home> {
     let mut unsent = vec![(runs, home.reduces.clone())];
     while let Some((runs, reduces)) = unsent.pop() {
         let bytes_max = if runs.len() == 1 && reduces.len() == 1 { PIECE_BYTES_MAX } else { UNDER_WAY_BYTES };
-        let cuts = job_runs.cut(runs, plan.partitions.get(reduces.clone())?.to_vec(), bytes_max).await.ok()?;
+        let partitions = plan.partitions.get(reduces.clone())?.to_vec();
+        let cuts = job_runs.cut(runs, partitions, bytes_max.min(share_bytes)).await.ok()?;
         let middle = reduces.start.midpoint(reduces.end);
         if cuts.iter().all(Cut::is_enclosed) {
             send(Push { home, runs, reduces, cuts }).await.then_some(())?;

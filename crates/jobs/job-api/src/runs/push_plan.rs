@@ -11,6 +11,8 @@ use pactfs_records::Partition;
 use pactfs_types::NodeName;
 use serde::{Deserialize, Serialize};
 
+const PUSHERS_PER_HOME_MAX: usize = 4;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PushPlan {
     /// The keys of each reduce, in the order of the reduces.
@@ -20,6 +22,14 @@ pub struct PushPlan {
     pub push_bytes_min: u64,
     /// The size of its encoding.
     pub about_bytes: usize,
+}
+
+impl PushPlan {
+    /// The most holders that are told of it. A home can refuse a push only once that is in its memory, and all of them may push
+    /// to one home at once. So each keeps its pushes within this share of a home's room.
+    pub fn pushers_max(&self) -> usize {
+        PUSHERS_PER_HOME_MAX * self.homes.len()
+    }
 }
 
 /// A worker, and the reduces that are meant to run there.

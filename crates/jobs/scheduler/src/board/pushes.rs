@@ -55,6 +55,7 @@ impl Board {
             let Some(plan) = &job.pushing.plan else { continue };
             for holder in job.runs.holders() {
                 if bytes < PLAN_BYTES_PER_TICK
+                    && job.pushing.told.len() < plan.pushers_max()
                     && let Some(worker) = self.fleet.workers.get_mut(&holder)
                     && job.pushing.told.insert(holder)
                 {

@@ -41,6 +41,13 @@ fn only_a_large_shuffle_is_pushed_and_its_reduces_run_at_their_homes() {
 }
 
 #[test]
+fn few_holders_push_to_a_lone_home() {
+    let mut scenario = shuffling(&[1; 20], 160, 1);
+    run_maps(&mut scenario, 64 << 20);
+    assert_eq!(scenario.push_plans.len(), 4);
+}
+
+#[test]
 fn split_points_are_not_guessed_from_input_that_is_sorted_already_nor_kept_if_later_maps_differ() {
     let partitioning = Partitioning::Range { parts: 8 };
     let win = |map: u32, key: &dyn Fn(u32) -> u32| {
