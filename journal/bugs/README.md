@@ -928,6 +928,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [slow-thread-refuses-a-store](slow-thread-refuses-a-store.md) | A store to bytes that another had just appended was refused if a thread stalled for 10 ms |
 | [small-blocks-fail-on-slow-link](small-blocks-fail-on-slow-link.md) | `put` always failed on a slow link if its blocks were small |
 | [small-job-keeps-full-disks-from-shedding](small-job-keeps-full-disks-from-shedding.md) | A small job kept full disks from shedding snapshots |
+| [snapshot-keeps-a-file-removed-just-before](snapshot-keeps-a-file-removed-just-before.md) | A scheduled snapshot kept the bytes of a file that was removed just before |
 | [snakemake-cannot-remove-an-unreadable-file](snakemake-cannot-remove-an-unreadable-file.md) | A Snakemake rule cannot remove a file that its submitter may not read |
 | [snakemake-copy-loses-its-group](snakemake-copy-loses-its-group.md) | In a Snakemake rule, `cp -p` does not keep the group |
 | [snakemake-copy-of-anothers-file-stays-theirs](snakemake-copy-of-anothers-file-stays-theirs.md) | In a Snakemake rule, a copy of another's file can stay theirs |
