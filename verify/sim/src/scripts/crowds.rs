@@ -148,3 +148,31 @@ fn a_machine_whose_datanode_is_sick_still_relays_for_itself() {
         assert!(traffic.routed_elsewhere.is_empty(), "{:?}", traffic.routed_elsewhere);
     });
 }
+
+/// Such a holder answers every probe, and sends whatever its page cache has.
+async fn read_past_a_hung_disk(world: &World, files: &[(FsPath, Bytes)], holder: NodeName) {
+    let (readers, began) = (readers(world), world.host.now());
+    world.machine(holder).environment.disk_micros.store(1_000_000_000, Relaxed);
+    all_read(world, &readers, files).await;
+    // It takes about 2 s. To wait for the holder's calls to time out took 10 to 20.
+    assert!(world.host.now() - began < 8 * SECOND, "the reads took {:?}", world.host.now() - began);
+}
+
+#[test]
+fn a_holder_whose_disk_hangs_is_passed_over() {
+    play_adjusted(3, adjust, |world| async move {
+        let files = store(&world, [FILE_BYTES]).await.unwrap();
+        let (_, block) = ReadView::newest(&world.decided_rows()).blocks(None).next().unwrap();
+        read_past_a_hung_disk(&world, &files, block.copies[0].0).await;
+    });
+}
+
+#[test]
+fn so_is_the_holder_of_a_fragment() {
+    play_adjusted(3, adjust, |world| async move {
+        let files = store(&world, [FILE_BYTES]).await.unwrap();
+        code(&world).await.unwrap();
+        let (_, block) = ReadView::newest(&world.decided_rows()).blocks(None).next().unwrap();
+        read_past_a_hung_disk(&world, &files, block.fragments()[3].datanode).await;
+    });
+}

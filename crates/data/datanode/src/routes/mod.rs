@@ -238,9 +238,10 @@ impl Router {
         // Any holder will do at the end of a route, so one that is passed over costs only a new connection.
         let mut holders = Vec::from_iter(route.holders.iter().chain(&route.decoders).filter_map(|&name| peer(name)));
         let is_slow = |holder: &Arc<RoutePeer>| holder.is_slow() || route.decoders.contains(&holder.name);
-        while let Some(best) = (0..holders.len()).min_by_key(|&at| (holders[at].is_silent(), is_slow(&holders[at]))) {
+        let rank = |holder: &Arc<RoutePeer>| (holder.is_silent() || holder.is_stuck(), is_slow(holder));
+        while let Some(best) = (0..holders.len()).min_by_key(|&at| rank(&holders[at])) {
             let holder = holders.remove(best);
-            let give_up = match holders.iter().map(|other| (other.is_silent(), is_slow(other))).min() {
+            let give_up = match holders.iter().map(rank).min() {
                 Some((false, false)) => GiveUp::IfSilentOrSlow,
                 Some((false, true)) => GiveUp::IfSilent,
                 _ => GiveUp::Never,
@@ -249,7 +250,13 @@ impl Router {
                 let chunks = self.read_own_copy(block, range.clone()).await;
                 chunks.map(|chunks| Piece { chunks: chunks.into(), sharing: Sharing::default() })
             } else {
-                self.ask(&holder, block, &range, 0, give_up).await
+                // A decoder may rightly take long, since it waits for others.
+                let may_be_stuck = give_up != GiveUp::Never && route.holders.contains(&holder.name);
+                tokio::select! {
+                    biased;
+                    fetched = self.ask(&holder, block, &range, 0, give_up) => fetched,
+                    () = holder.gets_stuck(), if may_be_stuck => continue,
+                }
             };
             if let Ok(piece) = fetched {
                 return Some(piece);

@@ -1,7 +1,8 @@
 //! Calls to one other datanode for pieces, and the failure detector that says when to go round it.
 //!
 //! A piece may rightly take long, since the peer may have to fetch it first. So we wait for as long as the peer is alive and
-//! not [slow](super::outliers), and trust it to find its own way round whatever it waits for.
+//! not [slow](super::outliers), and trust it to find its own way round whatever it waits for. A holder has no way round its own
+//! disk, so one that answers nothing but probes is *stuck*, and the other holders are asked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,8 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a peer that we go round is probed.
 const PROBE_GAP: Duration = Duration::from_millis(500);
+/// How long a stuck holder is asked only after all others.
+const STUCK_TIME: Duration = Duration::from_secs(5);
 
 pub struct RoutePeer {
     pub name: NodeName,
@@ -39,6 +42,9 @@ pub struct RoutePeer {
 #[derive(Default)]
 struct Health {
     heard_at: Option<Instant>,
+    /// Probes do not count.
+    answers: u64,
+    stuck_until: Instant,
     is_silent: bool,
     is_probing: bool,
     probed_at: Instant,
@@ -67,6 +73,34 @@ impl RoutePeer {
         self.probe_now_and_then_if(is_silent)
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.host.now() < self.health.lock().stuck_until
+    }
+
+    /// Resolves when a holder has sent nothing but answers to probes for too long.
+    pub async fn gets_stuck(&self) {
+        let progress = || (self.health.lock().answers, self.channel.bulk_bytes());
+        let (mut seen, mut stillness, dial_time) = (progress(), Duration::ZERO, self.dial_time());
+        while stillness.is_zero() || stillness < self.patience() + dial_time {
+            self.host.sleep(TICK).await;
+            let is_still = std::mem::replace(&mut seen, progress()) == seen;
+            stillness = if is_still { stillness + TICK } else { Duration::ZERO };
+        }
+        if !self.is_stuck() {
+            tracing::info!(datanode = %self.name, "routing round a stuck holder");
+        }
+        self.health.lock().stuck_until = self.host.now() + STUCK_TIME;
+    }
+
+    fn patience(&self) -> Duration {
+        SILENCE_MAX.max(self.outliers.usual_pace(self.host.now()).unwrap_or_default() * SILENT_PIECES_MAX)
+    }
+
+    fn dial_time(&self) -> Duration {
+        let is_connected = self.health.lock().heard_at.is_some_and(|at| self.host.now() - at < CONNECTION_LIFE);
+        if is_connected { Duration::ZERO } else { DIAL_TIME }
+    }
+
     pub fn is_slow(self: &Arc<Self>) -> bool {
         self.probe_now_and_then_if(self.outliers.is_slow(self.name, self.host.now()))
     }
@@ -90,6 +124,7 @@ impl RoutePeer {
             () = self.fails(give_up), if give_up != GiveUp::Never => return Err(CallError::TimedOut),
         };
         if answer.is_ok() {
+            self.health.lock().answers += 1;
             self.note_alive();
         } else {
             self.note_silent();
@@ -102,11 +137,9 @@ impl RoutePeer {
         let (mut seen, mut silence) = (signs_of_life(), Duration::ZERO);
         loop {
             self.host.sleep(TICK).await;
-            let (now, is_quiet) = (self.host.now(), std::mem::replace(&mut seen, signs_of_life()) == seen);
+            let is_quiet = std::mem::replace(&mut seen, signs_of_life()) == seen;
             silence = if is_quiet { silence + TICK } else { Duration::ZERO };
-            let is_connected = seen.0.is_some_and(|heard_at| now - heard_at < CONNECTION_LIFE);
-            let patience = || SILENCE_MAX.max(self.outliers.usual_pace(now).unwrap_or_default() * SILENT_PIECES_MAX);
-            if is_quiet && silence >= patience() + if is_connected { Duration::ZERO } else { DIAL_TIME } {
+            if is_quiet && silence >= self.patience() + self.dial_time() {
                 self.note_silent();
             } else if is_quiet {
                 self.probe();
