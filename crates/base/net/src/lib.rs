@@ -41,7 +41,7 @@ pub use namenodes::KnownNamenodes;
 pub use outages::Outages;
 pub use pass::BadPass;
 pub use revocation::{REVOCATIONS_HOLD_TIME, RevocationList};
-pub use server::{Call, Caller, Reply, box_in_place, serve};
+pub use server::{Call, Caller, RESERVED_BYTES_MAX, Reply, Reservation, box_in_place, serve};
 pub use shared_port::SharedPort;
 pub use stream::{Stream, divert_streams, is_of_stream};
 pub use tls::{TlsNetwork, prepare_thread_for_exit};

@@ -13,7 +13,7 @@ use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Format, Identity};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::SetOnce;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 
 use crate::shares::{ResourceShare, Shares};
 
@@ -21,6 +21,8 @@ use crate::shares::{ResourceShare, Shares};
 const OUTSTANDING_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The least that a request counts for, which bounds their number too.
 const REQUEST_BYTES_MIN: usize = 4 << 10;
+/// The most that one connection's calls may have [reserved](Caller::reserve) for their answers.
+pub const RESERVED_BYTES_MAX: u32 = 128 << 20;
 
 /// Such an answer is written before the next is made, while it is still in the processor's cache.
 const BULKY_BYTES_MIN: usize = 64 << 10;
@@ -65,13 +67,47 @@ pub struct Caller {
     call: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct ServedConnection {
     closed: SetOnce<()>,
     withdrawn: Mutex<FxHashSet<u64>>,
+    unreserved: Arc<Semaphore>,
+}
+
+impl Default for ServedConnection {
+    fn default() -> Self {
+        let unreserved = Arc::new(Semaphore::new(RESERVED_BYTES_MAX as usize));
+        Self { closed: SetOnce::new(), withdrawn: Mutex::default(), unreserved }
+    }
+}
+
+/// Room for one answer, which is given back when this is dropped.
+pub struct Reservation {
+    _room: OwnedSemaphorePermit,
+    body: Bytes,
+}
+
+impl Reservation {
+    /// The same bytes, which keep the room for as long as they are held.
+    pub fn until_sent(self, body: Bytes) -> Bytes {
+        Bytes::from_owner(Self { body, ..self })
+    }
+}
+
+impl AsRef<[u8]> for Reservation {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
 }
 
 impl Caller {
+    /// Waits until the connection has room for an answer of this size. A handler needs it if a short request waits and then has a
+    /// large answer, since thousands of those may have been read before the first answer fills the queue.
+    pub async fn reserve(&self, bytes: usize) -> Reservation {
+        let room = self.line.unreserved.clone().acquire_many_owned(bytes.min(RESERVED_BYTES_MAX as usize) as u32);
+        Reservation { _room: room.await.expect("it is never closed"), body: Bytes::new() }
+    }
+
     /// Waits until the caller's connection has closed, which is how a killed process is noticed at once.
     pub async fn closed(&self) {
         self.line.closed.wait().await;

@@ -15,7 +15,7 @@ use pactfs_types::datanode::{
     Refusal, Request, Response, RoutedRange,
 };
 use pactfs_types::history::CommitMark;
-use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece};
+use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, PIECE_BYTES};
 use pactfs_types::ticket::{Bearer, Key, Receipt, Signed, WriteTicket};
 use pactfs_types::{BlockId, Identity, Incarnation, NodeName, Role};
 use tokio::sync::Semaphore;
@@ -77,7 +77,9 @@ impl BlockService {
             Request::Witness(mark) => Reply::new(self.witness_commit(&mark).await),
             Request::AskAddress => Reply::new(Ok(Response::Address(self.address.clone()))),
             Request::Keep { ticket, parts } => Reply::new(self.keep(bearer, &ticket, parts).await),
-            Request::GetRouted(ranges) => self.reply_with_bytes(Box::pin(self.get_routed(bearer, &ranges)).await),
+            Request::GetRouted(ranges) => {
+                self.reply_with_bytes(Box::pin(self.get_routed(bearer, &ranges, call.connection)).await)
+            }
             Request::GetPiece(get) => self.reply_with_bytes(Box::pin(self.get_piece(&call.peer, get)).await),
             Request::AskIntakeDelay => Reply::new(Ok(Response::IntakeDelay(self.router.intake_delay()))),
             Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
@@ -206,7 +208,12 @@ impl BlockService {
         )
     }
 
-    async fn get_routed(&self, bearer: Bearer, ranges: &[RoutedRange]) -> Result<(Response, Bytes), Refusal> {
+    async fn get_routed(
+        &self,
+        bearer: Bearer,
+        ranges: &[RoutedRange],
+        caller: Caller,
+    ) -> Result<(Response, Bytes), Refusal> {
         bytes_of_request(ranges.iter().map(|range| &range.asked))?;
         let (mut asked, mut reads, mut ahead_left) = (Vec::new(), Vec::new(), AHEAD_BYTES_MAX);
         for RoutedRange { asked: range, block, ahead_bytes } in ranges {
@@ -220,13 +227,22 @@ impl BlockService {
             reads.push(async move { self.router.read(block, range?, ahead).await });
             asked.push(admitted);
         }
+        // A range keeps whole pieces in memory, however little it wants of them.
+        let whole_pieces = |it: &Admitted| it.range.end.div_ceil(PIECE_BYTES) - it.range.start / PIECE_BYTES;
+        let held = |(it, routed): (&Result<_, _>, &RoutedRange)| {
+            it.as_ref().map_or(0, whole_pieces) as usize * PIECE_BYTES.min(routed.block.bytes) as usize
+        };
+        let room = caller.reserve(asked.iter().zip(ranges).map(held).sum()).await;
+        if caller.has_gone() {
+            return Err(Refusal::Busy);
+        }
         let read = join_all(reads).await;
         let (_, body) = Cell::join(&Vec::from_iter(read.iter().flatten().flat_map(|(chunks, _)| chunks.clone())));
         let tables =
             read.iter().map(|read| Ok(read.as_ref().map_err(Refusal::clone)?.0.iter().map(Cell::chunk).collect()));
         let (tables, body) = self.redact(asked, (tables.collect(), body)).await;
         let results = tables.into_iter().zip(read).map(|(table, read)| Ok((table?, read?.1)));
-        Ok((Response::Routed(results.collect()), body))
+        Ok((Response::Routed(results.collect()), room.until_sent(body)))
     }
 
     async fn get_piece(&self, peer: &Identity, get: GetPiece) -> Result<(Response, Bytes), Refusal> {

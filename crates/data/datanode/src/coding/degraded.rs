@@ -60,7 +60,13 @@ impl DegradedReader {
             reads.push(async move {
                 let Admitted { block, range, .. } = admitted.as_ref().ok().filter(|_| is_lacking)?;
                 let fragment = self.transfer.store.held(*block)?.stored.fragment?;
-                Some(self.read(*block, fragment.block_bytes, range.clone(), caller).await)
+                // The store does not check a range of a doomed fragment. For part of a chunk we would gather all of it, and
+                // redaction hides nothing that lies outside the range.
+                let bytes = fragment.block_bytes;
+                if range.end > bytes || checksum::whole_chunks(range.clone(), bytes) != *range {
+                    return None;
+                }
+                Some(self.read(*block, bytes, range.clone(), caller).await)
             });
         }
         let mut cells = Vec::new();

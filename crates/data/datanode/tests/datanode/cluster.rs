@@ -10,7 +10,8 @@ use pactfs_compression::StoredChunks;
 use pactfs_datanode::{Config, Datanode, Tunables};
 use pactfs_host::{Host, Network, Task};
 use pactfs_net::{Authority, Call, Channel, Reply, TlsNetwork, serve};
-use pactfs_types::block_manager::{News, Orders, Report, ReportSequence};
+use pactfs_types::block_manager::{self, News, Orders, Report, ReportSequence};
+use pactfs_types::coding::FragmentSource;
 use pactfs_types::config::{NamenodeAddress, Roster};
 use pactfs_types::coordinator::{self, CoordinatorProtocol};
 use pactfs_types::datanode::{self, BlockRange, Put, ReadPermit, Refusal, Request, Response};
@@ -64,7 +65,7 @@ impl Cluster {
         Self(Authority::generate().unwrap(), Listed::default())
     }
 
-    fn network(&self, identity: &Identity) -> Arc<dyn Network> {
+    pub fn network(&self, identity: &Identity) -> Arc<dyn Network> {
         Arc::new(TlsNetwork::new(&self.0.issue(identity).unwrap()).unwrap())
     }
 
@@ -145,6 +146,12 @@ async fn coordinate(
             }
         }
         coordinator::Request::Datanodes => coordinator::Response::Datanodes(listed.lock().clone()),
+        // The first datanode has fragment 0 of every block.
+        coordinator::Request::BlockManager(block_manager::Request::Fragments(_)) => {
+            let datanode::DatanodeInfo { name, addr, .. } = listed.lock()[0].clone();
+            let source = FragmentSource { number: 0, datanode: name, addr, is_doubtful: false };
+            coordinator::Response::BlockManager(block_manager::Response::Fragments(vec![source]))
+        }
         _ => std::future::pending().await,
     };
     Reply::new(Ok(response))

@@ -30,6 +30,7 @@ pub struct State {
     /// A file whose first sector cannot be read.
     pub bad_sector_in: Option<String>,
     pub fail_syncs: bool,
+    pub syncs_hang: bool,
     pub fail_writes: Option<io::ErrorKind>,
     pub fail_one_byte_writes: bool,
     pub space: Option<DiskSpace>,
@@ -234,6 +235,9 @@ impl File for TestFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        while self.0.state().syncs_hang {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         let mut state = self.0.step();
         state.syncs += 1;
         if state.fail_syncs {

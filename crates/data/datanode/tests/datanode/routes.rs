@@ -4,12 +4,17 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
+use pactfs_datanode::store::{BlockPart, WholeBlock};
+use pactfs_host::Frame;
+use pactfs_net::RESERVED_BYTES_MAX;
+use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
+use pactfs_types::coding::Fragment;
 use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal, Request, Response, RoutedRange};
 use pactfs_types::routes::{AHEAD_BYTES_MAX, GetPiece, Holder, PIECE_BYTES, RoutedBlock};
 use pactfs_types::ticket::ReadTicket;
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, Node, alice, read_ticket};
-use crate::support::{Block, MIB, eventually};
+use crate::support::{Block, CHUNK, MIB, eventually};
 
 const WHOLE: Range<u32> = 0..MIB as u32;
 
@@ -93,4 +98,56 @@ async fn a_block_that_cannot_exist_is_refused() {
     for wrong in sized.into_iter().chain([many, RoutedBlock { holders: Vec::new(), ..routed }]) {
         assert!(matches!(read(&relay, &wrong, asking(&block, WHOLE, WHOLE)).await, Err(Refusal::Invalid(_))));
     }
+}
+
+#[tokio::test]
+async fn a_reader_that_takes_no_answers_has_only_so_many_made() {
+    const READS: u64 = 100;
+    let (cluster, block) = (Cluster::new(), Block::new(1, 4 * MIB));
+    let (holder, relay) = (cluster.ready_node("dn1").await, cluster.ready_node("dn2").await);
+    let (routed, all) = (store(&holder, &block).await, 0..4 * MIB as u32);
+    let asked = asking(&block, all.clone(), all);
+    let request = Request::GetRouted(vec![RoutedRange { asked: asked.clone(), block: routed.clone(), ahead_bytes: 0 }]);
+    let mut line = cluster.network(&alice()).connect(&relay.addr).await.unwrap();
+    (1..=READS)
+        .for_each(|call| line.sender.queue(Frame { call, head: line.format.encode(&request), body: Bytes::new() }));
+    line.sender.flush();
+
+    let made = || relay.datanode.traffic_bytes().1;
+    eventually("an answer is made", || made() > 0).await;
+    assert!(read(&relay, &routed, asked).await.unwrap() == block.data, "other readers are not held up");
+    // The sockets hold some too.
+    assert!(made() <= u64::from(RESERVED_BYTES_MAX) * 3 / 2, "{} MiB of answers were made", made() >> 20);
+    for _ in 0..READS {
+        assert!(line.receiver.receive().await.unwrap().body == block.data);
+    }
+}
+
+#[tokio::test]
+async fn a_fragment_that_is_being_deleted_yields_no_more_of_a_chunk_than_was_asked_for() {
+    let ((taker, leaver), block) = (holder_and_relay().await, Block::new(1, CHUNK));
+    let fragment = Fragment { number: 0, block_bytes: CHUNK_BYTES };
+    let whole =
+        WholeBlock { block: block.id, bytes: fragment.nominal_bytes(), checksum: None, fragment: Some(fragment) };
+    let table = vec![Chunk::of(block.id, 0, &block.data), Chunk::of(block.id, 1, b"label")];
+    let part = BlockPart::new(whole, 0, table, [&block.data, &b"label"[..]].concat().into()).unwrap();
+    taker.datanode.store().put(part.clone()).await.unwrap();
+    let copy = leaver.datanode.store().put(part).await.unwrap().unwrap().copy;
+    leaver.disk.state().syncs_hang = true;
+    leaver.datanode.store().doom(copy);
+
+    let holders = vec![Holder { datanode: leaver.name, nonce: copy.nonce, fragment: Some(0) }];
+    let routed = RoutedRange {
+        asked: asking(&block, 0..10, 0..10),
+        block: RoutedBlock { id: block.id, bytes: 10, holders },
+        ahead_bytes: 0,
+    };
+    let all = asking(&block, 0..CHUNK_BYTES, 0..CHUNK_BYTES);
+    let mut sent = Vec::new();
+    for request in [Request::Get(vec![all]), Request::Get(vec![routed.asked.clone()]), Request::GetRouted(vec![routed])]
+    {
+        sent.push(leaver.call(request, Bytes::new()).await.map(|(_, body)| body.len()));
+    }
+    leaver.disk.state().syncs_hang = false;
+    assert_eq!(sent, [Ok(CHUNK), Ok(0), Ok(0)]);
 }
