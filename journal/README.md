@@ -216,6 +216,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [batch-scripts, tested](reviews/batch-scripts.md) | Can plain use or faults lose a batch script, run it twice, spoil its output or disclose it? |
 | [locks-rollbacks-reads](reviews/locks-rollbacks-reads.md) | Do resumed jobs, locks, rolled-back namenodes or the new ways of reading give a wrong answer? |
 | [crowds](reviews/crowds.md) | Can readers that pass a block to one another get wrong bytes, or bytes that their tickets do not name? |
+| [routes-0.8.0](reviews/routes-0.8.0.md) | The same for fixed routes. Can they hang or fill memory, and does placement by backlog keep the rules? |
 | [disks](reviews/disks.md) | Can following the runbooks lose coded or copied data, and is any command wrong about safety? |
 | [going-back](reviews/going-back.md) | Do the runbooks bring back a file, the namenodes and the whole site, with backups and restores killed at random? |
 | [namenodes-and-totals](reviews/namenodes-and-totals.md) | Do live changes of namenodes, catching up and folders' totals stay right under kills and pauses? |

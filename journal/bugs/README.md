@@ -213,6 +213,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [diff-fails-on-a-link-that-it-cannot-follow](diff-fails-on-a-link-that-it-cannot-follow.md) | `snapshot diff` failed on a link that loops |
 | [diff-misses-count-of-links](diff-misses-count-of-links.md) | `snapshot diff` missed a change in a file's count of links |
 | [diff-of-linked-folder-shows-nothing](diff-of-linked-folder-shows-nothing.md) | `snapshot diff` of a link to a folder showed nothing |
+| [doomed-fragment-shows-a-whole-chunk](doomed-fragment-shows-a-whole-chunk.md) | A fragment that was being deleted gave more of a chunk than a ticket named |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
 | [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link |
 | [drain-exits-1-and-drains](drain-exits-1-and-drains.md) | `admin drain` exited 1, and then drained the datanode |
@@ -386,6 +387,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hung-digest-holds-fsck](hung-digest-holds-fsck.md) | `fsck` never ended if a namenode's disk hung while its digest was made |
 | [hung-disk-stalls-next-failover](hung-disk-stalls-next-failover.md) | A failover waited 30 s for a hung disk, beside two healthy namenodes |
 | [hung-flush-holds-commits](hung-flush-holds-commits.md) | A coordinator whose flush hangs stops all commits for 30 s |
+| [hung-holder-stalls-a-crowd](hung-holder-stalls-a-crowd.md) | A holder whose disk hung held up a whole crowd |
 | [hung-mount-on-a-file-stops-users-tasks](hung-mount-on-a-file-stops-users-tasks.md) | A mount that did not answer still hung the walk, unless it was listed as a folder |
 | [hung-mount-stops-tidying](hung-mount-stops-tidying.md) | A mount that did not answer kept every account's leftovers from being removed |
 | [hung-mount-stops-users-tasks](hung-mount-stops-users-tasks.md) | A mount that did not answer, within an account's folder, stopped that user's tasks |
@@ -830,6 +832,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reused ids |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
+| [routed-answers-fill-a-relay](routed-answers-fill-a-relay.md) | One connection could fill a relay's memory with routed answers |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-hangs-if-its-parent-blocks-sigchld](run-hangs-if-its-parent-blocks-sigchld.md) | `pactfs run` hangs if its parent blocks `SIGCHLD` |
 | [run-hangs-if-its-parent-ignores-sigchld](run-hangs-if-its-parent-ignores-sigchld.md) | `pactfs run` can hang if its parent ignores `SIGCHLD` |
