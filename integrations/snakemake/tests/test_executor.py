@@ -256,8 +256,9 @@ def test_a_failed_update_leaves_the_file_as_it_was(workflow):
 
 
 @pytest.mark.parametrize("theirs", ["tree/new", "tree/deep/new", "tree/deep/old"])
-def test_removing_a_folder_fails_if_others_have_written_there_meanwhile(workflow, theirs):
-    workflow.write('rule tidy:\n    output: "out"\n    shell: "hold tidy; rm -r tree; mkdir tree; touch out"\n')
+@pytest.mark.parametrize("steps", ["rm -r tree; mkdir tree", "mv tree aside; mkdir tree; rm -r aside"])
+def test_removing_a_folder_fails_if_others_have_written_there_meanwhile(workflow, theirs, steps):
+    workflow.write(f'rule tidy:\n    output: "out"\n    shell: "hold tidy; {steps}; touch out"\n')
     (workflow / "tree/deep").mkdir(parents=True)
     (workflow / "tree/deep/old").write_text("old")
     snakemake = workflow.start()

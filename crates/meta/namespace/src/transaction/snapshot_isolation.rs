@@ -8,11 +8,13 @@
 //! two writers of one file the first to commit wins. Write skew is possible. Other transactions validate their own reads
 //! against this one's writes as against any, and so lose nothing.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::mem;
 
 use pactfs_types::op::{Answer, AttributeChange, JOBS_FOLDER, Kind, Op, SYSTEM_FOLDER};
-use pactfs_types::{FsPath, Position, Read, Result};
+use pactfs_types::{FsPath, InodeId, Position, Read, Result};
+use rustc_hash::FxHashMap;
 
 use super::facts::Fact;
 use super::reads::{CheckedPrefix, ReadSet};
@@ -73,8 +75,32 @@ impl Transaction {
             Contested::Row(key) => names.contains(key),
             Contested::Inode(_) => matches!(stale.how, Read::Version | Read::Listing),
         });
-        let paths = BTreeSet::from_iter(clashes.map(|clash| clash.subject));
-        paths.into_iter().filter_map(|path| path.parse().ok()).collect()
+        // Our own renames may have changed the paths, and the rival knows nothing of those.
+        let snapshot = LazyCell::new(|| SnapshotNames::of(self));
+        let paths = clashes.filter_map(|clash| snapshot.path_of(&clash.what).or_else(|| clash.subject.parse().ok()));
+        BTreeSet::from_iter(paths).into_iter().collect()
+    }
+}
+
+/// A name that the snapshot has for each inode on the way to a change.
+struct SnapshotNames<'a>(FxHashMap<InodeId, &'a Key>);
+
+impl<'a> SnapshotNames<'a> {
+    fn of(transaction: &'a Transaction) -> Self {
+        let names = transaction.reads.keys().filter(|key| key.is_in(Table::Entry));
+        Self(names.filter_map(|key| Some((transaction.snapshot.view().get::<DirEntry>(key)?.inode, key))).collect())
+    }
+
+    /// Gives `None` below a folder that the snapshot lacks.
+    fn path_of(&self, what: &Contested) -> Option<FsPath> {
+        let mut way = vec![match what {
+            Contested::Row(key) => key,
+            Contested::Inode(inode) => *self.0.get(inode)?,
+        }];
+        while let Some(folder) = DirEntry::folder(way.last()?).filter(|&folder| folder != InodeId::ROOT) {
+            way.push(self.0.get(&folder)?);
+        }
+        String::from_iter(way.into_iter().rev().flat_map(|key| ["/", DirEntry::name(key)])).parse().ok()
     }
 }
 

@@ -48,6 +48,17 @@ fn a_change_that_would_undo_anothers_is_a_clash() {
 }
 
 #[test]
+fn a_clash_has_the_path_that_the_other_knows_though_we_have_renamed_its_folder() {
+    for (theirs, clash) in [("append /d/e/f b", "/d/e/f"), ("create /d/e/new", "/d/e")] {
+        check(&format!(
+            "now mkdirs /d/e; put /d/e/f old \n a isolate; mv /d /old; unlink /old/e/f; rmdir /old/e; rmdir /old
+            now {theirs} \n a clashes => {clash} \n a commit => conflict"
+        ));
+    }
+    check("now mkdir /d \n a isolate; mv /d /e; create /e/f \n now create /d/f \n a clashes => /d/f");
+}
+
+#[test]
 fn the_way_to_a_change_is_validated_though_a_read_went_there_first() {
     for theirs in ["rm-r /d/e", "mv /d /moved", "chmod /d/e 700"] {
         check(&format!(
