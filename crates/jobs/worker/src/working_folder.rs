@@ -196,10 +196,10 @@ pub(crate) fn permissions(metadata: &Metadata) -> u16 {
 
 /// While this lasts, one thread of a root process has only an account's rights to files. Only its filesystem ids
 /// change, so the account still cannot signal it.
-struct AssumedAccount;
+pub(crate) struct AssumedAccount;
 
 impl AssumedAccount {
-    fn assume(account: u32) -> io::Result<Self> {
+    pub fn assume(account: u32) -> io::Result<Self> {
         // Root needs no groups, so they are not given back.
         rustix::thread::set_thread_groups(&[])?;
         let rights = Self;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cgroup::Cgroup;
 use super::limits::Limits;
+use crate::working_folder::AssumedAccount;
 
 pub const MOUNT_VARIABLE: &str = "PACTFS_MOUNT";
 /// A job's `env` is for its command and not for a wrapper, which gets those variables under names with this prefix.
@@ -67,10 +68,12 @@ pub(crate) struct ServedMount {
 impl ServedMount {
     /// For the command's own process, before it drops its privileges. The job chose the folder, so the mount goes into a
     /// namespace in which nothing runs with more rights than the job's account has.
-    fn show(&self) -> io::Result<()> {
+    fn show(&self, account: Option<u32>) -> io::Result<()> {
         if self.site != self.also_at {
             // SAFETY: a process that has just been forked has one thread.
             unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
+            // With root's rights, the error would tell the job which names exist in folders that are closed to it.
+            let _rights = account.map(AssumedAccount::assume).transpose()?;
             pactfs_mount::bind_mount(self.site.as_ref(), self.also_at.as_ref())?;
         }
         if !rustix::process::geteuid().is_root() {
@@ -199,8 +202,9 @@ impl Launch {
                 command.pre_exec(move || entrance.write_all(b"0"));
             }
             if let Some(served) = self.served.clone() {
+                let account = self.account.as_ref().map(|account| account.id);
                 command.pre_exec(move || {
-                    served.show().inspect_err(|error| {
+                    served.show(account).inspect_err(|error| {
                         eprintln!(
                             "pactfs: cannot mount on {}, which each worker needs: {error}",
                             served.also_at.display()

@@ -156,3 +156,19 @@ fn a_running_task_gets_its_name_back_when_the_machines_accounts_have_changed() {
     succeeded(job);
     assert_eq!(rig.output("job"), "4242\n");
 }
+
+#[test]
+fn mount_at_tells_nothing_of_a_folder_that_is_closed_to_the_task() {
+    if !can_mount_as_root() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "pinned\n");
+    rig.sh("mkdir -m 755 open; mkdir -m 700 closed; mkdir closed/there");
+    let at = |folder| stage(&format!("mount_at = {:?}", rig.scratch().join(folder)), "cat $PACTFS_MOUNT/in");
+    assert_eq!(rig.run("open", "/in", &at("open")), "pinned\n");
+    for (name, folder) in [("there", "closed/there"), ("missing", "closed/missing")] {
+        let said = rig.refused(&format!("pactfs job run {}", rig.spec(name, "/in", &at(folder))));
+        check_says(&said, &["cannot mount on", "Permission denied"]);
+    }
+}
