@@ -551,6 +551,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [million-pieces-cannot-be-copied](million-pieces-cannot-be-copied.md) | A file of over a million scattered pieces could not be copied |
 | [missing-slash-loses-results](missing-slash-loses-results.md) | What a task wrote to `$PACTFS_OUT` with no slash was thrown away |
 | [mixed-workers-show-commands](mixed-workers-show-commands.md) | A worker that may not mount showed its tasks the commands of one that may |
+| [mount-at-tells-of-closed-folders](mount-at-tells-of-closed-folders.md) | `mount_at` told a job which names exist in a worker's closed folders |
 | [mount-cannot-truncate-on-full-namenodes](mount-cannot-truncate-on-full-namenodes.md) | A mount could not truncate a file while the namenodes were in their reserve |
 | [mount-refuses-late-or-with-wrong-number](mount-refuses-late-or-with-wrong-number.md) | `touch` was refused with `EPERM`, and a closed folder could be opened |
 | [mounted-copy-gets-the-wrong-group](mounted-copy-gets-the-wrong-group.md) | `cp -p` on a mount opened a file to the wrong group |
@@ -947,6 +948,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [snakemake-refuses-sound-rules-on-hard-links](snakemake-refuses-sound-rules-on-hard-links.md) | Snakemake refused sound rules on hard links |
 | [snakemake-rename-onto-a-file-splits-hard-links](snakemake-rename-onto-a-file-splits-hard-links.md) | A Snakemake rule's `mv` onto a file can split hard links |
 | [snakemake-renamed-copy-writes-into-the-backup](snakemake-renamed-copy-writes-into-the-backup.md) | A Snakemake rule's renamed copy overwrote a hard-linked backup |
+| [snakemake-renamed-folder-hides-a-clash](snakemake-renamed-folder-hides-a-clash.md) | A rule that renamed a folder and then removed it destroyed what others had written there |
 | [snakemake-rotated-file-takes-anothers-group](snakemake-rotated-file-takes-anothers-group.md) | A file that a Snakemake rule renamed and changed took another's group |
 | [snakemake-rule-changes-files-group](snakemake-rule-changes-files-group.md) | A Snakemake rule opened a private file to another group |
 | [snakemake-rule-sees-one-link](snakemake-rule-sees-one-link.md) | In a Snakemake rule, every file seems to have one link |

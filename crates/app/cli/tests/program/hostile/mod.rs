@@ -8,6 +8,7 @@ mod forged_records;
 mod forgery;
 mod leases;
 mod ledger;
+mod member_reads;
 mod nonsense;
 mod repeats;
 mod revocation;

@@ -5,6 +5,10 @@ use crate::support::{can_mount, eventually};
 
 /// Runs a job of ann's, takes a group from her once its map has reached the failpoint `held`, and returns its output.
 fn output_across_leaving_a_group(stages: &str) -> String {
+    output_across(stages, |rig| _ = rig.sh("pactfs user set ann --group staff"))
+}
+
+fn output_across(stages: &str, change: impl FnOnce(&Rig)) -> String {
     let rig = Rig::new(1, 1);
     rig.put("/in", "x\n");
     rig.sh("pactfs mkdir /out; pactfs chmod 777 /out; echo secret | pactfs put - /lab; pactfs chown admin:lab /lab; pactfs chmod 640 /lab");
@@ -14,7 +18,7 @@ fn output_across_leaving_a_group(stages: &str) -> String {
     let spec = rig.spec("job", "/in", &format!("duplicates = false\nmax_attempts = 1\n{stages}"));
     let waiting = rig.spawn(&format!("pactfs --cluster ann.toml job run {spec}"));
     rig.reach("held");
-    rig.sh("pactfs user set ann --group staff");
+    change(&rig);
     rig.release("held");
     succeeded(waiting);
     rig.output("job")
@@ -28,6 +32,22 @@ fn a_task_that_has_not_used_its_transaction_starts_again_when_its_user_leaves_a_
     let command = format!("{FAILPOINT}; cat $PACTFS_DATA/lab || echo refused; failpoint held");
     let stages = format!("[map]\ndata = true\ncommand = '''{command}'''");
     assert_eq!(output_across_leaving_a_group(&stages), "refused\n");
+}
+
+#[test]
+fn so_it_does_if_its_worker_hears_of_that_only_from_the_next_coordinator() {
+    if !can_mount() {
+        return;
+    }
+    let command = format!("{FAILPOINT}; cat $PACTFS_DATA/lab || echo refused; failpoint held");
+    let output = output_across(&format!("[map]\ndata = true\ncommand = '''{command}'''"), |rig| {
+        rig.pause("worker1").unwrap();
+        rig.sh("pactfs user set ann --group staff");
+        rig.kill(&rig.holder_of("coordinator")).unwrap();
+        rig.put("/after", "");
+        rig.resume("worker1").unwrap();
+    });
+    assert_eq!(output, "refused\n");
 }
 
 #[test]
