@@ -40,10 +40,13 @@ Each time is the mean of two commits. All namenodes shared those cores, so this 
 
 ## Changed tests
 
-None became weaker. `mount::folder_leases` now counts the calls to every namenode, which is stricter. The simulator's check of decisions only passes over COMMIT's new field.
+No fault test became weaker. `mount::folder_leases` now counts the calls to every namenode, which is stricter. The simulator's check of decisions only passes over COMMIT's new field.
 A namenode's test of rights now expects a refusal where a barred session used to be served.
+
+Five of the executor's tests changed with its behaviour. Removing a folder in which others wrote now fails. `touch` no longer clashes. A `chmod` of a file that another has removed is no longer tested.
+A file that `sed -i` replaces no longer keeps its copies. A link to a file that may only be read is refused.
 
 ## Not reached
 
 Cut-off and rolled-back namenodes were only read, and not run. Nor were members tried after a restore, or while they take a checkpoint.
-Snakemake was not run on a worker that is not root. The changes to the executor's own tests were not compared one by one.
+Snakemake was not run on a worker that is not root.
