@@ -22,7 +22,7 @@ This is 1.2 GB from 40 workers with `--memory 256MiB`, one run each. The other w
 
 - **Pushed runs.** A piece is found by its job, partition, map, length and fingerprint, and a reduce looks up only those in its routes. A push needs a worker's certificate and the job's secret.
 - **Saving before the seal.** The save reads the marker that the seal renames, and the seal lists the folder of records. A listing is validated for the whole folder, whatever its limit, so one of the two conflicts.
-- **Faults.** 24 jobs of 150 MB ran on five workers, which is enough to be pushed, while workers, schedulers and coordinators were killed or paused. In 15, each attempt printed different lines, and six had a map of 32 s.
+- **Faults.** 24 jobs of 150 MB ran on five workers, which is enough to be pushed, while workers, schedulers and coordinators were killed or paused. In 13, each attempt printed different lines, and six had a map of 32 s.
   Every output had each map's lines once, all from one attempt. This was before the two mends, and did not count the pushes or the saves.
 - **Lending.** With a delay on loopback, a worker of 4 slots ran at most 8 tasks. It ran 5 when its memory or its GPUs sufficed for 5, and no two shared a GPU.
 - **Planning.** The guessed plan is kept only if the pinned input equals the guess, so it is the plan that would have been made.
