@@ -124,6 +124,11 @@ def test_a_body_that_is_cut_short_or_has_the_wrong_checksum(ada: User, bucket: s
     assert ada.send("POST", f"/{bucket}?delete=", other_md5, deletion).code == "BadDigest"
 
 
+def test_a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends(ada: User, kept: str) -> None:
+    reply = ada.send("PUT", kept, {"If-None-Match": "*", "Content-Length": "1", "Expect": "100-continue"})
+    assert (reply.code, reply.headers.get("connection")) == ("PreconditionFailed", "close")
+
+
 def test_a_request_past_a_stated_size(ada: User, bucket: str, kept: str) -> None:
     assert ada.send("PUT", kept, {"Content-Length": str((5 << 30) + 1)}).code == "EntityTooLarge"
     assert ada.send("PUT", kept, {"x-amz-meta-a": "x" * 2048}, b"x").code == "MetadataTooLarge"

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode};
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pactfs_client::Client;
 use pactfs_types::tokens::{self, ANNOUNCE_EVERY_MS, Announcement};
@@ -186,6 +186,7 @@ impl Shared {
     async fn answer(&self, request: Request<Incoming>) -> Response<Body> {
         let (is_link, is_get) = (request.uri().path().starts_with(LINK_URL_PREFIX), request.method() == Method::GET);
         let origin = request.headers().get("origin").filter(|origin| self.admits(origin, is_link)).cloned();
+        let has_body = !request.body().is_end_stream();
         let answered = match *request.method() {
             Method::OPTIONS if origin.is_some() => Ok(preflight(request.headers(), is_link)),
             Method::OPTIONS => {
@@ -206,6 +207,10 @@ impl Shared {
         self.failures.fetch_add(response.status().is_server_error().into(), Relaxed);
         let length = text(response.headers(), "content-length").filter(|_| is_get).and_then(|it| it.parse().ok());
         self.bytes_out.fetch_add(length.unwrap_or(0), Relaxed);
+        // `hyper` hangs up if a body is left unread. A client that is not told would send its next request into that.
+        if has_body && !response.status().is_success() {
+            response.headers_mut().insert("connection", HeaderValue::from_static("close"));
+        }
         protect(response.headers_mut(), origin, is_link);
         response.extensions_mut().clone_from(&self.spelling);
         response
