@@ -18,6 +18,7 @@ use crate::op::{Located, Op, Step, StepResult};
 use crate::open_files::{Lock, SetLocks};
 use crate::quota::QuotaReport;
 use crate::ticket::{ReadTicket, Receipt, Signed, WriteTicket};
+use crate::tokens::Token;
 use crate::{Error, Format, FsPath, InodeId, NodeName, Position, Reign, SessionId, TxnId, block_manager, wire};
 
 /// A session ends, and its transactions with it, when the coordinator has heard no renewal or other request of it for this long.
@@ -102,6 +103,8 @@ pub enum Request {
         is_large: bool,
         #[serde(with = "crate::format::Since::<6>")]
         warrant: Option<Box<Warrant>>,
+        /// As [`Execute::token`].
+        token: Option<Token>,
     },
     /// Answered by `Outcome`, which is `Committed` if the commit came first.
     Abort { txn: TxnId },
@@ -397,6 +400,8 @@ pub struct Execute {
     pub replayed: Vec<Vec<Step>>,
     /// Saves a transaction that expects to store blocks its first [`Request::Allocate`].
     pub tickets: Option<Box<TicketsWanted>>,
+    /// A gateway shows the S3 key that opened the session, since a thief of the gateway's own key can guess the session's id.
+    pub token: Option<Token>,
 }
 
 /// The fields of a [`Request::Allocate`] that say which tickets it wants.

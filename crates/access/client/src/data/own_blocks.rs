@@ -21,6 +21,7 @@ use pactfs_types::datanode::{PART_BYTES, ReadPermit};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Piece, Step};
 use pactfs_types::ticket::{Receipt, Signed};
+use pactfs_types::tokens::Token;
 use pactfs_types::{BlockId, Error, FsPath, Result, TxnId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -121,11 +122,12 @@ impl OwnBlocks {
         plane: Arc<DataPlane>,
         txn: TxnId,
         warrant: Option<Warrant>,
+        token: Option<Token>,
         layout: Layout,
         may_stream: bool,
         session_uploads: watch::Sender<()>,
     ) -> Arc<Self> {
-        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, warrant, may_stream));
+        let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, warrant, token, may_stream));
         Arc::new(Self {
             plane,
             txn,

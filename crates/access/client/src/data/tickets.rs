@@ -10,6 +10,7 @@ use pactfs_host::Instant;
 use pactfs_types::coordinator::{Request, Response, TicketsWanted};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::ticket::{Signed, TICKET_LIFE_MS, WriteTicket};
+use pactfs_types::tokens::Token;
 use pactfs_types::{NodeName, Result, TxnId};
 use parking_lot::Mutex;
 
@@ -29,6 +30,8 @@ pub struct Tickets {
     cluster: Arc<ClusterLink>,
     txn: TxnId,
     warrant: Option<Box<Warrant>>,
+    /// The S3 key by which a gateway acts.
+    pub token: Option<Token>,
     /// When the transaction began.
     pub began: Instant,
     /// Whether every datanode knows how to take a part from another.
@@ -49,13 +52,20 @@ struct HeldTicket {
 }
 
 impl Tickets {
-    pub fn new(cluster: Arc<ClusterLink>, txn: TxnId, warrant: Option<Warrant>, may_pass_parts: bool) -> Self {
+    pub fn new(
+        cluster: Arc<ClusterLink>,
+        txn: TxnId,
+        warrant: Option<Warrant>,
+        token: Option<Token>,
+        may_pass_parts: bool,
+    ) -> Self {
         let (stored_bytes, in_hand, renewed_at) = Default::default();
         Self {
             began: cluster.host.now(),
             cluster,
             txn,
             warrant: warrant.map(Box::new),
+            token,
             may_pass_parts,
             stored_bytes,
             in_hand,
@@ -118,8 +128,9 @@ impl Tickets {
     async fn allocate(&self, wanted: TicketsWanted, deadline: Instant) -> Result<Vec<Signed<WriteTicket>>> {
         let (cluster, asked_at) = (&self.cluster, self.cluster.host.now());
         let TicketsWanted { first, count, copies, near, avoid, stored_bytes, is_large } = wanted;
-        let (txn, warrant) = (self.txn, self.warrant.clone());
-        let request = Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant };
+        let (txn, warrant, token) = (self.txn, self.warrant.clone(), self.token);
+        let request =
+            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant, token };
         let tickets = match cluster.ask_until(&request, deadline).await? {
             Response::Tickets(tickets) if tickets.len() == count as usize => tickets,
             _ => return Err(unexpected()),

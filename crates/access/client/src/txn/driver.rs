@@ -125,7 +125,7 @@ impl Driver {
         on_end: impl Fn() + Send + Sync + 'static,
     ) -> Arc<Self> {
         let id = blocks.txn;
-        let idle_log = Some(RequestLog::new(id, start));
+        let idle_log = Some(RequestLog::new(id, start, blocks.tickets.token));
         let state = State {
             phase: TxnPhase::Open,
             first_sent_in: None,

@@ -121,7 +121,8 @@ impl Login {
 
     /// Begins a transaction in one of its sessions.
     pub fn begin(&self, session: &Arc<ClientSession>, start: Start) -> Arc<Driver> {
-        let driver = session.begin(&self.plane, start, self.warrant().cloned());
+        let token = if let Some(Delegation::Token(token)) = self.delegation { Some(token) } else { None };
+        let driver = session.begin(&self.plane, start, self.warrant().cloned(), token);
         self.slot.commit_check.get().into_iter().for_each(|check| _ = driver.commit_check.set(check.clone()));
         driver
     }

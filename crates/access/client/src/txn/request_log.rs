@@ -17,6 +17,7 @@ use pactfs_types::coordinator::{Execute, Executed, Grant, Request, Response, Sta
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Step, StepResult};
 use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
+use pactfs_types::tokens::Token;
 use pactfs_types::{Error, Format, Formats, TxnId};
 
 use crate::link::cluster::ClusterLink;
@@ -31,6 +32,7 @@ const PUT_OFF_PAUSE_FACTOR: u32 = 10;
 pub struct RequestLog {
     txn: TxnId,
     start: Start,
+    token: Option<Token>,
     /// How many requests have been answered.
     count: usize,
     /// The number of each, and where it starts in `encoded`. One that is missing is replayed with no steps.
@@ -72,10 +74,11 @@ pub enum ExecuteFailure {
 }
 
 impl RequestLog {
-    pub fn new(txn: TxnId, start: Start) -> Self {
+    pub fn new(txn: TxnId, start: Start, token: Option<Token>) -> Self {
         Self {
             txn,
             start,
+            token,
             count: 0,
             answered: Vec::new(),
             encoded: Vec::new(),
@@ -144,6 +147,7 @@ impl RequestLog {
                 waits_for_room: cluster.options.waits_for_room && cluster.host.now() < room_deadline,
                 replayed: self.following(number, cluster.options.replay_bytes_max),
                 tickets: tickets.clone().filter(|_| number == newest).map(Box::new),
+                token: self.token,
             });
             let answer = cluster.coordinator.call(&request, deadline).await;
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));

@@ -19,6 +19,7 @@ use pactfs_host::{Instant, Task};
 use pactfs_types::config::Layout;
 use pactfs_types::coordinator::{LEASE_MS, Prognosis, Renewal, Request, Response, Start};
 use pactfs_types::delegation::Warrant;
+use pactfs_types::tokens::Token;
 use pactfs_types::{Error, ErrorKind, Reign, SessionId, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -110,11 +111,24 @@ impl ClientSession {
 
     /// Gives a new transaction its number, and lists it in the renewals until it ends. Its driver keeps the session
     /// alive.
-    pub fn begin(self: &Arc<Self>, plane: &Arc<DataPlane>, start: Start, warrant: Option<Warrant>) -> Arc<Driver> {
+    pub fn begin(
+        self: &Arc<Self>,
+        plane: &Arc<DataPlane>,
+        start: Start,
+        warrant: Option<Warrant>,
+        token: Option<Token>,
+    ) -> Arc<Driver> {
         let mut state = self.state.lock();
         let (id, session) = (TxnId { session: self.id, seq: state.next_seq }, self.clone());
-        let blocks =
-            OwnBlocks::new(plane.clone(), id, warrant.clone(), self.layout, self.may_stream, self.uploads.clone());
+        let blocks = OwnBlocks::new(
+            plane.clone(),
+            id,
+            warrant.clone(),
+            token,
+            self.layout,
+            self.may_stream,
+            self.uploads.clone(),
+        );
         let driver = Driver::new(plane.clone(), blocks, start, warrant, move || session.forget(id));
         state.next_seq += 1;
         state.open.insert(id.seq, Arc::downgrade(&driver));

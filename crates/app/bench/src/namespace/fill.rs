@@ -136,6 +136,7 @@ impl NumberedFiles {
             commit: true,
             waits_for_room: false,
             replayed: Vec::new(),
+            token: None,
             tickets: None,
             warrant: None,
         })

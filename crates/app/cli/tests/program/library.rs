@@ -297,6 +297,7 @@ async fn the_coordinator_refuses_a_readers_commit() {
         warrant: None,
         waits_for_room: false,
         replayed: Vec::new(),
+        token: None,
         tickets: None,
     };
     let refusal = client.request(&Request::Execute(commit)).await.unwrap_err();

@@ -81,6 +81,7 @@ impl Coordinator {
             let outcome = self.outcome_without_session(peer, request.txn).await?;
             return self.answer_for(request.txn, Some(outcome), expired(request.txn));
         };
+        self.check_shows_token(&session, request.token)?;
         if session.txn(request.txn.seq).is_none() {
             self.check_ledger_room(&session.user, 1)?;
         }

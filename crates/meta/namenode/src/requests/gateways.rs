@@ -21,7 +21,7 @@ pub(crate) async fn screen(coordinator: Option<&Coordinator>, request: &Request)
         }
         Request::OpenSession { as_user: Some(Delegation::Token(token)), .. }
         | Request::Accounts(accounts::Request::WhoAmI(Some(Delegation::Token(token)))) => (token, None, None),
-        // Only an S3 key opens a session.
+        // Only an S3 key opens a session, and the coordinator checks that each use of it shows that key.
         Request::Execute(Execute { start, steps, replayed, warrant: None, .. })
             if !matches!(start, Start::Named(_)) =>
         {

@@ -84,9 +84,9 @@ impl Coordinator {
                     executed => Ok(Response::Executed(executed)),
                 }
             }
-            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant } => {
+            Request::Allocate { txn, first, count, copies, near, avoid, stored_bytes, is_large, warrant, token } => {
                 let wanted = TicketsWanted { first, count, copies, near, avoid, stored_bytes, is_large };
-                self.allocate(peer, txn, warrant.as_deref(), &wanted).await.map(Response::Tickets)
+                self.allocate(peer, txn, warrant.as_deref(), token, &wanted).await.map(Response::Tickets)
             }
             Request::Abort { txn } => {
                 let may_abort = |session: &Session| {

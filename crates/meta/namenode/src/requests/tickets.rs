@@ -6,6 +6,7 @@ use pactfs_types::coordinator::{ALLOCATION_MAX, Refusal, TicketsWanted};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::history::CommitMark;
 use pactfs_types::ticket::{Bearer, ReadTicket, Signed, WriteTicket};
+use pactfs_types::tokens::Token;
 use pactfs_types::{BlockId, Error, FilesystemId, Format, Identity, NAME_BYTES_MAX, Role, TxnId};
 use std::sync::Arc;
 
@@ -27,10 +28,12 @@ impl Coordinator {
         peer: &Identity,
         txn: TxnId,
         warrant: Option<&Warrant>,
+        token: Option<Token>,
         wanted: &TicketsWanted,
     ) -> Result<Vec<Signed<WriteTicket>>, Refusal> {
         let session = self.sessions.get_own(txn.session, peer)?;
         if let Some(session) = &session {
+            self.check_shows_token(session, token)?;
             let user = match user_within(ReadView::newest(&self.store), peer, session, warrant) {
                 Ok(user) => user,
                 Err(refusal) => {

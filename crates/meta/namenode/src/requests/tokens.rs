@@ -18,6 +18,7 @@ use pactfs_types::{Error, Format, Identity, NodeName, Role, TxnId};
 use crate::coordinator::Coordinator;
 use crate::registry;
 use crate::rights::{may_not, rights_of};
+use crate::sessions::Session;
 use crate::tokens::{self, TokenRow};
 
 /// The most that one user may have, with those that have ended within [`ENDED_KEPT_MS`].
@@ -64,6 +65,17 @@ impl Coordinator {
         let row = tokens::get(ReadView::newest(&self.store), token.id);
         let row = row.filter(|row| row.is_proved_by(token, &self.config.key)).ok_or_else(Error::unknown_token)?;
         self.check_token(&row).map(|()| row)
+    }
+
+    /// Checks that whoever uses a gateway's session has the S3 key that opened it. New secrets fail this too.
+    ///
+    /// The refusal is a revocation, so that a client does not take it to mean that an earlier copy of its commit failed.
+    pub(super) fn check_shows_token(&self, session: &Session, shown: Option<Token>) -> Result<(), Error> {
+        let Some(id) = session.token else { return Ok(()) };
+        match shown.filter(|token| token.id == id).zip(tokens::get(ReadView::newest(&self.store), id)) {
+            Some((token, row)) if row.is_proved_by(token, &self.config.key) => Ok(()),
+            _ => Err(Error::revoked(&format!("session {}", session.id))),
+        }
     }
 
     fn check_token(&self, row: &TokenRow) -> Result<(), Error> {

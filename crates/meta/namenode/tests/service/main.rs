@@ -89,7 +89,8 @@ impl Namenodes {
 
     async fn session_of(&self, key: &Identity, as_user: Option<Delegation>) -> Result<Session, Error> {
         let warrant = if let Some(Delegation::Job(warrant)) = &as_user { Some(warrant.clone().into()) } else { None };
-        let unopened = Session { link: self.link(key), id: SessionId(0), warrant };
+        let token = if let Some(Delegation::Token(token)) = as_user { Some(token) } else { None };
+        let unopened = Session { link: self.link(key), id: SessionId(0), warrant, token };
         match unopened.call(Request::OpenSession { as_user, first: None, host: None }).await? {
             Response::Session { id, .. } => Ok(Session { id, ..unopened }),
             other => panic!("{other:?}"),
@@ -101,6 +102,7 @@ struct Session {
     link: CoordinatorLink,
     id: SessionId,
     warrant: Option<Box<Warrant>>,
+    token: Option<pactfs_types::tokens::Token>,
 }
 
 impl Session {
@@ -136,6 +138,7 @@ impl Session {
             commit,
             waits_for_room: false,
             replayed: Vec::new(),
+            token: self.token,
             tickets: None,
             warrant: self.warrant.clone(),
         };
@@ -272,6 +275,7 @@ async fn a_request_that_turns_out_long_runs_each_step_once() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        token: None,
         tickets: None,
         warrant: None,
     };
@@ -332,6 +336,7 @@ async fn every_copy_of_a_commit_that_lost_is_told_of_the_conflict() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        token: None,
         tickets: None,
         warrant: None,
     });
@@ -486,7 +491,7 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
     else {
         panic!("no session")
     };
-    let later = Session { link: ada.link.clone(), id, warrant: None };
+    let later = Session { link: ada.link.clone(), id, warrant: None, token: None };
     let inode = ada.make_file(0o644).await;
     let lease = ada.take_lease(inode).await.unwrap();
     assert_eq!(later.take_lease(inode).await, Ok(lease));

@@ -161,7 +161,7 @@ async fn a_worker_takes_a_lease_only_while_it_has_a_warrant() {
         .await
         .unwrap();
 
-    let bare = Session { link: task.link.clone(), id: task.id, warrant: None };
+    let bare = Session { link: task.link.clone(), id: task.id, warrant: None, token: None };
     assert_eq!(bare.take_lease(inode).await, Err(ErrorKind::Denied));
     let of_job = namenodes.worker(&namenodes.start_job_as(1, ada()).await).await.unwrap();
     assert_eq!(of_job.take_lease(inode).await, Err(ErrorKind::Denied));
@@ -217,7 +217,7 @@ impl Namenodes {
     async fn shared_session(&self) -> [Session; 2] {
         let for_ada = self.worker(&self.start_job().await).await.unwrap();
         let bobs = self.start_job_as(8, Identity::new(Role::User, "bob")).await;
-        let for_bob = Session { link: for_ada.link.clone(), id: for_ada.id, warrant: Some(bobs.into()) };
+        let for_bob = Session { link: for_ada.link.clone(), id: for_ada.id, warrant: Some(bobs.into()), token: None };
         [for_ada, for_bob]
     }
 }

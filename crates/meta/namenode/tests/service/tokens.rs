@@ -27,7 +27,7 @@ impl Session {
 
 impl Namenodes {
     fn gateway(&self) -> Session {
-        Session { link: self.link(&Identity::new(Role::Gateway, "gw1")), id: SessionId(0), warrant: None }
+        Session { link: self.link(&Identity::new(Role::Gateway, "gw1")), id: SessionId(0), warrant: None, token: None }
     }
 
     async fn gateway_with(&self, token: Token) -> Result<Session, ErrorKind> {
@@ -69,6 +69,35 @@ async fn a_gateways_key_gives_nothing_without_a_token() {
         namenodes.session(Role::User, "eve").await.query(by(token), None, list(1, "/")).await,
         Err(ErrorKind::Denied)
     );
+}
+
+#[tokio::test]
+async fn a_gateways_key_cannot_use_the_session_of_a_token_that_it_does_not_show() {
+    let namenodes = Namenodes::start(|_| ());
+    let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
+    ada.begin(0, vec![private("/ada/work")], true).await.unwrap();
+    let (key, eves) = (ada.add_token(1, Scope::S3).await.unwrap(), eve.add_token(2, Scope::S3).await.unwrap());
+    let gateway = namenodes.gateway_with(key).await.unwrap();
+    let removal = vec![Op::Confine { depth: 1 }, Op::Remove { path: path("/ada/work"), what: Removal::EmptyFolder }];
+    for token in [None, Some(Token { proof: [0; 16], ..key }), Some(eves)] {
+        // Sessions are numbered in order, so their ids are no secret.
+        let thief = Session { id: gateway.id, token, ..namenodes.gateway() };
+        assert_eq!(thief.begin(0, removal.clone(), true).await.unwrap_err(), ErrorKind::Denied);
+        let allocate = Request::Allocate {
+            txn: thief.txn(0),
+            first: 0,
+            count: 1,
+            copies: 2,
+            near: None,
+            avoid: vec![],
+            stored_bytes: 0,
+            is_large: false,
+            warrant: None,
+            token,
+        };
+        assert_eq!(thief.ask(allocate).await.unwrap_err(), ErrorKind::Denied);
+    }
+    gateway.begin(0, removal, true).await.unwrap();
 }
 
 #[tokio::test]

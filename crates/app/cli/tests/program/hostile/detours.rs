@@ -158,6 +158,7 @@ async fn requests_about_no_session_do_not_fill_the_sequencers_queue() {
         stored_bytes: 0,
         is_large: false,
         warrant: None,
+        token: None,
     };
     for request in [Request::CloseSession { session }, Request::Renew(renewal), Request::Execute(execute), allocate] {
         let head = Formats::KNOWN.newest.encode(&request);

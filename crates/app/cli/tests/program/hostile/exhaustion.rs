@@ -104,6 +104,7 @@ async fn a_writer_may_avoid_only_so_many_datanodes() {
         stored_bytes: 0,
         is_large: false,
         warrant: None,
+        token: None,
     };
     let answer = eve.coordinator.call(&request, LONG).await.unwrap();
     assert!(matches!(answer, Err(Refusal::Failed(_))), "{answer:?}");
@@ -168,6 +169,7 @@ async fn requests_that_wait_count_for_what_they_take() {
         commit: true,
         waits_for_room: false,
         replayed: Vec::new(),
+        token: None,
         tickets: None,
         warrant: None,
     };

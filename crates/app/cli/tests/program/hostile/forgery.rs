@@ -205,6 +205,7 @@ async fn nobody_else_can_use_or_end_a_session() {
             stored_bytes: 0,
             is_large: false,
             warrant: None,
+            token: None,
         },
     ] {
         assert_fails(ErrorKind::Denied, eve.ask(request).await);

@@ -54,6 +54,7 @@ fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
         commit: false,
         waits_for_room: false,
         replayed: Vec::new(),
+        token: None,
         tickets: None,
         warrant: None,
     }
@@ -152,6 +153,7 @@ impl Peer<'_> {
                 stored_bytes: 0,
                 is_large: false,
                 warrant: None,
+                token: None,
             })
             .await
         {

@@ -105,6 +105,7 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
                 warrant,
                 waits_for_room: false,
                 replayed: Vec::new(),
+                token: None,
                 tickets: None,
             }))
             .await
@@ -143,6 +144,7 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
                 stored_bytes: 0,
                 is_large: false,
                 warrant,
+                token: None,
             })
             .await
     };
@@ -224,6 +226,7 @@ async fn a_failover_does_not_let_a_worker_keep_the_transactions_of_an_ended_job(
                 stored_bytes: 0,
                 is_large: false,
                 warrant,
+                token: None,
             })
             .await
             .unwrap();
