@@ -209,6 +209,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [cluster](reviews/cluster.md) | Do the witnesses, racks and replaced outputs hold on the real programs, and are the tests that they changed as strict? |
 | [mount](reviews/mount.md) | Can plain use or ordinary faults make the versioned mount lose data or answer wrongly? |
 | [mount-overlapping](reviews/mount-overlapping.md) | Do overlapping calls, `--max-age`, killed mounts, quotas or full disks make the mount lose data or answer wrongly? |
+| [live-inode-0.8.0](reviews/live-inode-0.8.0.md) | Can the live node lose a store, tear an append or mislead a reader, and are the tests that it changed as strict? |
 | [jobs](reviews/jobs.md) | Can staleness by rows, or a resumed job's `data`, give a wrong answer, and are the tests that they replaced as strict? |
 | [resuming-and-replacing](reviews/resuming-and-replacing.md) | Can `job resume`, `--accept`, chains or `replace = true` lose data or answer wrongly, also while nodes fail? |
 | [pins-memory-resuming](reviews/pins-memory-resuming.md) | Can a narrowed pin, an evicted transaction or a resumed job's `data` give a wrong answer? |

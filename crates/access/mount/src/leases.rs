@@ -240,7 +240,7 @@ impl Tree {
         }
         node.shared.securing.closed().await;
         let vacate = async |version: Arc<Node>| {
-            self.vacate(&version, None, State::has_writes_in_place).await.is_ok() || !version.state.lock().needs_lease()
+            self.vacate(&version, None, State::has_leased_writes).await.is_ok() || !version.state.lock().needs_lease()
         };
         join_all(self.versions_of(node).into_iter().map(vacate)).await.into_iter().all(|is_free| is_free)
     }

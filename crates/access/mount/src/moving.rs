@@ -176,13 +176,14 @@ impl Tree {
 
     /// It stops if the node makes another move.
     async fn shed(&self, node: &Node, moves: u64, mut held: Option<Held>) -> std::io::Result<()> {
-        let (mut has_waited, mut has_size) = (held.is_some(), false);
+        // The count of displaced appends at which the kernel had the size. If one has come since, more of its call may follow.
+        let (mut has_waited, mut sized_at) = (held.is_some(), None);
         loop {
             let (has_old_pages, displaced, has_writers) = {
                 let state = &mut *node.state.lock();
                 if state.moves != moves {
                     return Ok(());
-                } else if state.pages.fresh.is_none() && has_size {
+                } else if state.pages.fresh.is_none() && sized_at == Some(state.displaced_appends) {
                     state.is_shedding = false;
                     break;
                 }
@@ -195,14 +196,14 @@ impl Tree {
                     state.pages.are_read = state.pages.fresh.take().is_some_and(|fresh| !fresh.is_empty());
                     state.pages.are_cached = state.pages.are_read || state.edited_at > state.moved_at;
                 }
-                has_size = false;
+                sized_at = None;
             } else if has_writers && !std::mem::replace(&mut has_waited, true) {
                 // The kernel clears what lies beyond a new size, which a write may have just put there.
                 held = self.door.hold(node, SEEK_TIME).await.ok();
             } else {
                 node.state.lock().told_size = None;
                 self.await_kernels_size(node, false).await?;
-                has_size = true;
+                sized_at = Some(displaced);
             }
         }
         drop(held);

@@ -33,6 +33,12 @@ impl Pages {
         self.fresh.iter_mut().for_each(|fresh| fresh.insert(range.clone()));
     }
 
+    /// For an append that the kernel has put in the wrong place. The pages before it are as good as they were, and may have stores.
+    pub fn note_outdated_from(&mut self, offset: u64) {
+        let fresh = self.fresh.get_or_insert_with(|| RangeSet::from_iter(std::iter::once(0..u64::MAX)));
+        fresh.remove(offset - offset % rustix::param::page_size() as u64..u64::MAX);
+    }
+
     /// Whether pages that are written back from here may be of an earlier version.
     pub fn may_be_outdated(&self, range: &Range<u64>) -> bool {
         self.fresh.as_ref().is_some_and(|fresh| fresh.gaps(range).next().is_some())

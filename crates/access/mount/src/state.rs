@@ -330,9 +330,15 @@ impl State {
         self.diverge();
     }
 
-    /// Whether it has writes in place, or is secured for descriptors that can make them.
+    /// Whether it has writes that must commit before its lease is returned. Those include a live node's appends, which its
+    /// readers have been shown, and which another client's would displace.
+    pub fn has_leased_writes(&self) -> bool {
+        self.has_writes_in_place() || (self.is_dirty() && self.is_live())
+    }
+
+    /// Whether it has such writes, or is secured for descriptors that can make them.
     pub fn needs_lease(&self) -> bool {
-        self.has_writes_in_place()
+        self.has_leased_writes()
             || (self.is_secured && !self.is_private && self.files.iter().any(Opener::writes_in_place))
     }
 

@@ -70,8 +70,12 @@ impl Tree {
         let (appends, mut secured) = (matches!(edit, Edit::Write { appends: true, .. }), Secured::default());
         let mut edited = self.edit_in_order(file, edit, &mut secured).await;
         let (has_moved, began) = (std::mem::take(&mut secured).shedding.is_some(), Instant::now());
-        // So that its program reads back the new version. The door may be waiting for a page that this very write has locked.
-        while has_moved && file.node.state.lock().has_outdated_pages_to_show() && began.elapsed() < SHEDDING_TIME_MAX {
+        // So that its program reads back the new version, and nobody reads an append where the kernel has wrongly put it.
+        // The door may be waiting for a page that this very write has locked.
+        while (has_moved || appends)
+            && file.node.state.lock().has_outdated_pages_to_show()
+            && began.elapsed() < SHEDDING_TIME_MAX
+        {
             tokio::time::sleep(SEAL_LOOK_GAP).await;
         }
         if let (Ok(()), Some((offset, data))) = (edited, &written) {
@@ -277,7 +281,7 @@ impl Tree {
         {
             // The kernel keeps no page that it has only partly written, unless it had that already.
             if state.pages.are_read || state.pages.fresh.is_some() || data.len() >= rustix::param::page_size() {
-                state.pages.fresh = Some(Default::default());
+                state.pages.note_outdated_from(state.stat.size.min(*offset));
             }
             (*offset, state.displaced_appends) = (state.stat.size, state.displaced_appends + 1);
         }

@@ -58,3 +58,19 @@ fn nor_is_one_beside_writes_truncations_and_syncs() {
     let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
     assert_eq!(said, "True 0\n");
 }
+
+#[test]
+fn nor_is_one_beside_appends() {
+    let program = r#"
+        appended = forks.Value("q")
+        def append(mount):
+            with open(f"{mount}/f", "ab", 0) as log:
+                while turns.value < 12:
+                    with appended.get_lock():
+                        appended.value += 1
+                    log.write(b"a" * 5000), time.sleep(0.005)
+        total, kept = count(64, 12, append, append)
+        print(total > 0, total - kept, open("here/f", "rb").read()[(64 + 44) * 4096:] == b"a" * 5000 * appended.value)"#;
+    let Some(said) = said_on_two_mounts(&[], &format!("{HELPERS}{program}")) else { return };
+    assert_eq!(said, "True 0 True\n");
+}
