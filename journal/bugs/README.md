@@ -690,6 +690,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-that-climbs-out-of-a-missing-folder-is-forgotten](read-that-climbs-out-of-a-missing-folder-is-forgotten.md) | A look that climbs out of a missing folder is forgotten |
 | [read-then-map-gets-sigbus](read-then-map-gets-sigbus.md) | A program that only looks at a late writable mapping gets `SIGBUS` (open) |
 | [read-through-own-link-is-forgotten](read-through-own-link-is-forgotten.md) | A job was called up to date though a file had changed that it read through a link of its own |
+| [reader-beside-a-live-appender-sees-a-torn-line](reader-beside-a-live-appender-sees-a-torn-line.md) | A reader beside appenders and a writer in place sees a torn line (open) |
 | [reader-discards-unclosed-writes](reader-discards-unclosed-writes.md) | After writes were lost, everybody was shown the old file with no error |
 | [reader-gets-estale](reader-gets-estale.md) | A reader got `ESTALE` |
 | [reader-grows-mount-memory](reader-grows-mount-memory.md) | A mount's memory grew with every read of an open file |

@@ -10,10 +10,16 @@ Each took a file that two mounts append to while both also have it open for writ
 |---|---|---|---|
 | **Stores to a mapping were lost**, and the mount's writers got `ESTALE` from then on. Only `msync` told the mapper. | 6 runs of 6 | After a move the kernel puts an append at the old end. That marked every page as outdated, also those that had just been read and stored to. | Only the pages from the old end on are marked. |
 | **A read-only mapping got `SIGBUS`**, readers got `ESTALE`, and calls stalled for 5 s. | `SIGBUS` in 6 runs of 8 | The lease was returned before a live node's appends had committed. Another mount's came first, and the node broke off. This fits the `SIGBUS` that its author saw. | Those appends commit first, as writes in place do. |
-| **A reader saw an append where it did not land.** | 4 runs of 6, after the two above were mended | Only the append that moved the node waited for the wrong pages to go. | Every append waits for that. |
-| **The saved file had a torn append.** | 1 run of 14 | Not proved. By reading, a move could count as finished between two requests of one append, and the second was then taken as a write in place. | A move asks for the kernel's size again if an append has been displaced meanwhile. |
+| **A reader saw an append where it did not land.** | 4 runs of 6 without mappers that store, once the two above were mended | Only the append that moved the node waited for the wrong pages to go. | Every append waits for that. |
+| **The saved file had a torn append.** | once in about 20 runs | Not proved. By reading, a move could count as finished between two requests of one append, and the second was then taken as a write in place. | A move asks for the kernel's size again if an append has been displaced meanwhile. |
 
-RESULTS
+With all four mends, ten runs of 20 s lost no store, gave no `SIGBUS` or `ESTALE`, and saved every append whole. Two of them had failovers and pauses.
+`mount::counters::nor_is_one_beside_appends` holds the first mend, and its program lost stores in both tries without it. The other three have no test of their own.
+
+## Still open
+
+- In one of those ten runs [a reader saw a torn line](../bugs/reader-beside-a-live-appender-sees-a-torn-line.md).
+- In this mix single calls took up to 8.6 s, on a machine with three times more work than cores. Before the mends they took up to 6.9 s.
 
 ## What held
 
