@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered, StreamExt};
+use pactfs_host::Instant;
 use pactfs_namespace::{Draft, ExtentRun, Fragmented, Holes, NewBlock, ReadView};
 use pactfs_types::block_manager::{Fetch, SourceRange};
 use pactfs_types::{BlockId, NodeName, Position, TxnId};
@@ -119,19 +120,21 @@ impl Compactor {
         let _under_way = runs.acquire().await;
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
         let oldest_snapshot = self.context.coordinator.oldest_snapshot();
-        self.rewrite(run, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
+        self.rewrite(run, None, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
     }
 
     /// Has a run stored as one block, which `swap` is to put in its place. Returns whether both succeeded.
+    /// It fails if datanodes are still too busy to take the order at the `deadline`.
     pub async fn rewrite(
         self: &Arc<Self>,
         run: ExtentRun,
+        deadline: Option<Instant>,
         swap: impl FnOnce(&mut Draft, &ExtentRun, TxnId, &NewBlock) -> bool + Send + 'static,
     ) -> bool {
         let Ok(txn) = self.context.sequence(self, |this, draft| this.transactions.begin_gathering(draft)).await else {
             return false;
         };
-        self.gather(BlockId { txn, index: 0 }, &run).await;
+        self.gather(BlockId { txn, index: 0 }, &run, deadline).await;
         let swap = self.context.sequence(self, move |this, draft| {
             let receipts = this.transactions.gathered(txn);
             let block = receipts::judge(&this.registry.read(), &this.bad_copies, &receipts);
@@ -159,7 +162,7 @@ impl Compactor {
     }
 
     /// Has datanodes store `run` as `block`, and returns when each has done so or failed.
-    async fn gather(&self, block: BlockId, run: &ExtentRun) {
+    async fn gather(&self, block: BlockId, run: &ExtentRun, deadline: Option<Instant>) {
         let wish = PlacementRequest { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[], backlog: None };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.context.rng()) else { return };
         if !self.keeps_spread(self.context.view(), run, targets.iter().copied()) {
@@ -170,6 +173,9 @@ impl Compactor {
                 registry.is(target, |it| it.is_live() && !self.copier.has_room(registry, it))
             };
             while is_busy(&self.registry.read()) {
+                if deadline.is_some_and(|deadline| self.context.host.now() >= deadline) {
+                    return;
+                }
                 self.context.tick().await;
             }
             let Some(fetch) = self.gathering_order(block, run, target) else { return };

@@ -73,7 +73,10 @@ impl Compactor {
             };
             let is_last = step.is_last();
             if let Some(run) = step.gathered().cloned() {
-                let is_stored = self.rewrite(run, move |draft, _, txn, block| draft.fold(&step, Some((txn, block))));
+                // A repair can keep the datanodes busy for hours, and commits may be waiting for this pass.
+                let deadline = Some(context.host.now() + context.config.fetch_timeout);
+                let is_stored =
+                    self.rewrite(run, deadline, move |draft, _, txn, block| draft.fold(&step, Some((txn, block))));
                 gathering = if is_stored.await { gathering } else { None };
             } else if context.sequence(self, move |_, draft| draft.fold(&step, None)).await.ok() != Some(true)
                 || is_last

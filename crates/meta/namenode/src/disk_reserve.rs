@@ -39,6 +39,8 @@ const DISK_BYTES_PER_BYTE: i64 = 4;
 const REMOVED_ROW_BYTES: i64 = 4 << 10;
 /// What the log takes at a time, which upkeep must always leave it.
 const LOG_BYTES: i64 = 1 << 20;
+/// No step of folding adds more bytes of rows than this.
+const FOLD_STEP_BYTES_MAX: usize = 256 << 10;
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 const UNLIMITED: i64 = i64::MAX / 2;
 
@@ -196,14 +198,20 @@ impl DiskReserve {
             let has_share = self.last_room.lock().admits(&transaction.user().name, cost(transaction), left_bytes);
             return if has_share { Ok(0) } else { Err(Error::namenodes_full()) };
         }
-        let Some(pinned) = self.newest_pin(pins, transaction.snapshot()) else { return Ok(0) };
+        // A truncation that becomes a patch frees nothing until it is folded, which waits for room.
+        let patch_bytes = transaction.patched_files_edited() as i64 * REMOVED_ROW_BYTES;
+        let room_bytes = self.upkeep.lock().pinned_room_bytes - patch_bytes;
+        if patch_bytes > 0 && room_bytes < 0 {
+            return Err(Error::namenodes_full());
+        }
+        let Some(pinned) = self.newest_pin(pins, transaction.snapshot()) else { return Ok(patch_bytes) };
         let (kept, freed): (Vec<_>, Vec<_>) = transaction.rows_given_up().partition(|(written, _)| *written <= pinned);
         let cost = |rows: &[(Position, usize)]| -> i64 {
             rows.iter().map(|(_, bytes)| (1 + *bytes as i64 / 1024) * REMOVED_ROW_BYTES).sum()
         };
         match cost(&kept) {
-            bytes if bytes <= cost(&freed) => Ok(0),
-            bytes if bytes <= self.upkeep.lock().pinned_room_bytes => Ok(bytes),
+            bytes if bytes <= cost(&freed) => Ok(patch_bytes),
+            bytes if bytes <= room_bytes => Ok(patch_bytes + bytes),
             _ => Err(Error::namenodes_full_for_removal()),
         }
     }
@@ -217,6 +225,11 @@ impl DiskReserve {
     pub fn is_short_of(&self, row_bytes: usize) -> bool {
         let cost = row_bytes as i64 * DISK_BYTES_PER_BYTE;
         self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
+    }
+
+    /// Folding adds rows, and may not use the reserve. A commit must not wait for it then.
+    pub fn stops_folding(&self) -> bool {
+        self.is_short_of(FOLD_STEP_BYTES_MAX)
     }
 
     /// The bytes of rows that must be freed to be sure of leaving the reserve. `None` if it has not been reached, if a namenode

@@ -21,8 +21,8 @@ use futures::{StreamExt, poll};
 use pactfs_namespace::ReadView;
 use pactfs_types::block_manager::{News, Request, Response, Verdict};
 use pactfs_types::coordinator::Refusal;
-use pactfs_types::op::Piece;
-use pactfs_types::{BlockId, ErrorKind, FilesystemId, Identity, Role};
+use pactfs_types::op::{Op, Piece};
+use pactfs_types::{BlockId, ErrorKind, FilesystemId, FsPath, Identity, Role};
 
 use crate::datanode::BLOCK_BYTES;
 use crate::rig::{Rig, name};
@@ -411,6 +411,21 @@ async fn compaction_yields_to_a_busy_sequencer_but_not_for_ever() {
     rig.fail_over();
     rig.until("the file has been looked at", |rig| !is_queued(rig)).await;
     assert!(rig.log.busy_readings() >= 24, "it waited for {} rounds", rig.log.busy_readings() / 2);
+}
+
+/// A repair can take all of their room for hours, and commits may be waiting for the fold.
+#[tokio::test]
+async fn dense_patches_are_folded_even_if_no_datanode_has_room_to_gather_them() {
+    let mut rig = Rig::finalized(FOUR, |config| {
+        (config.fetches_max, config.compaction_gap, config.fetch_timeout) = (0, 3 * config.tick, 3 * config.tick);
+    })
+    .await;
+    let path: FsPath = format!("/{}", rig.committed_block("a b c").await).parse().unwrap();
+    let copy = |offset| Op::CloneRange { from: path.clone(), version: None, range: 50..51, to: path.clone(), offset };
+    rig.run_together(&[1, 3, 5, 7].map(copy));
+    let is_patched = |rig: &Rig| ReadView::newest(&rig.log.store).patched_files(None).next().is_some();
+    assert!(is_patched(&rig));
+    rig.until("the patches are folded", |rig| !is_patched(rig)).await;
 }
 
 #[tokio::test]

@@ -234,10 +234,14 @@ impl Rig {
     }
 
     pub fn run(&mut self, op: Op) {
+        self.run_together(&[op]);
+    }
+
+    pub fn run_together(&mut self, ops: &[Op]) {
         let txn = self.store_block("").txn;
         let (store, user) = (self.log.store.clone(), Identity::new(Role::Admin, "admin").user().unwrap());
         let mut transaction = Transaction::new(txn, Arc::new(user), Snapshot::new(store.clone(), store.applied()), 0);
-        transaction.run(&[op]).unwrap();
+        transaction.run(ops).unwrap();
         self.log.write(Some(txn), |draft| draft.commit(&transaction, &[])).unwrap();
     }
 

@@ -263,19 +263,18 @@ impl Coordinator {
             };
             _share = Some(share);
         }
-        if pending.progress.transaction.as_ref().is_some_and(|it| it.awaits_folding(&self.config.thresholds)) {
-            pending.progress.waiting_commit = Some(pending.steps);
-            return Ok(Executed::PutOff);
-        }
+        let transaction = pending.progress.transaction.as_ref();
+        let awaits_folding = transaction.is_some_and(|it| it.awaits_folding(&self.config.thresholds));
         // Nobody is refused on an old measurement, since space may just have been freed.
-        if pending
-            .progress
-            .transaction
-            .as_ref()
-            .is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins))
+        if (awaits_folding && self.reserve.stops_folding())
+            || transaction.is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins))
         {
             drop(permit.take());
             self.reserve.measure(&self.leadership).await;
+        }
+        if awaits_folding && !self.reserve.stops_folding() {
+            pending.progress.waiting_commit = Some(pending.steps);
+            return Ok(Executed::PutOff);
         }
         let (asked, open) = (self.host.now(), pending.open.clone());
         let requester = Requester::within(peer, open.id);
@@ -368,7 +367,11 @@ impl Coordinator {
                     recall = self.folder_leases.recall(written);
                     recall.is_some()
                 });
-                let charged = self.reserve.charge(transaction, &self.pins);
+                let charged = if self.reserve.stops_folding() && transaction.awaits_folding(&self.config.thresholds) {
+                    Err(Error::namenodes_full())
+                } else {
+                    self.reserve.charge(transaction, &self.pins)
+                };
                 let committed = charged.and_then(|()| draft.commit_unless(transaction, &blocks, must_wait));
                 if let Some(recall) = recall {
                     return Some(Decision::Recalls(recall));

@@ -143,6 +143,12 @@ impl Transaction {
         self.writes.contents.keys().copied().filter(|&file| !self.made(file))
     }
 
+    /// How many files that have patches it changes without emptying them, and so gives more.
+    pub fn patched_files_edited(&self) -> usize {
+        let kept = self.contents().filter(|(file, content)| !self.made(*file) && content.patch().cut() != Some(0));
+        kept.filter(|(file, _)| self.snapshot.newest().shape(*file).is_some_and(|shape| shape.has_patches())).count()
+    }
+
     /// Whether it would add patches to a file that has too many already, and so should wait until some are folded.
     pub fn awaits_folding(&self, thresholds: &Thresholds) -> bool {
         let log_of = |file| self.snapshot.newest().shape(file)?.log;
