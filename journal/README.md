@@ -230,6 +230,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [last-fixes-for-0.7.0](reviews/last-fixes-for-0.7.0.md) | The same for the fixes before those. |
 | [fixes-for-0.7.0](reviews/fixes-for-0.7.0.md) | The same for 0.6.0. Which claims that no fix is possible were refuted? |
 | [weaker-promises](reviews/weaker-promises.md) | Has any promise become weaker since 0.4.0, and does each known issue have its test? |
+| [patch-rows-0.8.0](reviews/patch-rows-0.8.0.md) | Do patches, folding, prepared commits and file maps lose an update, hide one from a reader, or show overwritten bytes? |
 | [messages-0.8.0](reviews/messages-0.8.0.md) | Do workers' streams, shared sessions and batched planning keep each task exactly once, also across the upgrade? |
 | [members-and-isolation-0.8.0](reviews/members-and-isolation-0.8.0.md) | Do members give stale answers, and does a Snakemake rule lose others' writes? |
 | [leases-0.8.0](reviews/leases-0.8.0.md) | Do folder leases, shared caches and file pins give a stale answer, leak between users, or free an open file's bytes? |
