@@ -88,3 +88,15 @@ These have 64 MiB blocks, and data that does not compress.
 ### Not answered
 
 The grid was not judged: its nights took 1.9 and 2.4 s, and the program without it was not run.
+
+## On one machine
+
+The troubled night on a quiet machine of 32 cores, alternately, with new seeds. Before is `e00dd728`, and after is `c97f5c96`.
+
+| | seconds | the machine's core-seconds | longest stall, s | analysts' p99, ms |
+|---|---|---|---|---|
+| before | 9.2, 9.3, 9.7, 8.7 | 352, 348, 356, 328 | 0.3 | 49 to 60 |
+| after | 9.2, 9.5, 9.0, 9.6 | 354, 363, 351, 361 | 0.3 | 47 to 61 |
+
+**It is no faster, and uses 2% more CPU.** Workers fill this machine's cores, so fewer calls to namenodes gain nothing here. The scheduler took a tenth more for each task.
+More maps were recomputed after the loss of a worker: 201 to 411, against 24 to 248. We do not know why.
