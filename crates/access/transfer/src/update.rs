@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, Kind, Op, Removal, Rights};
-use pactfs_types::{ErrorKind, FsPath};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -201,7 +201,9 @@ impl DestinationTree for Update<'_> {
         }
         let mut delayed = std::mem::take(&mut *self.delayed.lock());
         delayed.sort_by_key(|it| it.order);
-        for names in delayed.chunks(NAMES_PER_TRANSACTION) {
+        let (mut left, mut names_max) = (&delayed[..], NAMES_PER_TRANSACTION);
+        while !left.is_empty() {
+            let (names, rest) = left.split_at(names_max.min(left.len()));
             let moves = &names.iter().map(|name| self.moving(name, &stamps)).collect::<Result<Vec<_>>>()?;
             let move_all = async |files: Files| {
                 for some in moves.chunks(NAMES_PER_STEP) {
@@ -209,7 +211,14 @@ impl DestinationTree for Update<'_> {
                 }
                 Ok(())
             };
-            self.stored.counted(self.stored.tree.files.atomically(move_all)).await?;
+            let moved = self.stored.counted(self.stored.tree.files.atomically(move_all)).await;
+            match moved {
+                // Fewer fit if their names are long.
+                Err(error) if names.len() > 1 && error.downcast_ref().is_some_and(Error::is_too_large) => {
+                    names_max = names.len() / 2;
+                }
+                moved => moved.map(|()| left = rest)?,
+            }
         }
         // A killed run's draft goes too, even if this run had no use for it.
         if self.draft.initialized() || self.stored.tree.files.exists(&self.folder).await? {

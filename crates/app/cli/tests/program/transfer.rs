@@ -773,6 +773,14 @@ fn an_updates_draft_lies_outside_the_tree_and_its_files_inherit_as_in_place() {
     assert_eq!(printed, "lane\n\"copies\":2\n");
 }
 
+#[test]
+fn an_update_whose_long_names_do_not_fit_in_one_transaction_takes_several() {
+    let cluster = Cluster::new();
+    let printed = cluster.sh("mkdir run; pactfs mkdir /run; seq -f run/%0250g 50000 | xargs touch
+        pactfs import run /run >&2; pactfs ls /run | wc -l");
+    assert_eq!(printed, "50000\n");
+}
+
 /// The draft is in the tree only because its owner may not write beside that.
 #[test]
 fn copies_of_a_tree_leave_out_an_imports_drafts_and_say_so() {
