@@ -48,7 +48,6 @@ Its MD5 ran at 0.44 GB/s, and bounded one stream's PUT. AWS-LC's, which TLS link
 ## Memory
 
 With its parts on the heap, a PUT and a GET of 2 GiB peaked at 69 MiB. With the workers' shared pool of buffers they peak at 51.
-On a busy machine one run then reached 65, probably because a lagging third copy keeps its parts in memory. An upload now holds at most 20 parts, and waits beyond that. We have not measured what that costs its speed.
 
 ## Surprises
 

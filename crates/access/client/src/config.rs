@@ -106,8 +106,6 @@ pub struct Options {
     pub stretch_parts: u32,
     /// The most parts that all streams together hold in memory.
     pub stream_parts_max: u32,
-    /// The most that one stream holds, which must be at least two stretches. Past this its writer waits for a lagging copy.
-    pub one_stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
     /// The most memory for the small files that mounts open. The pieces of larger files that batch scripts share have as much again.
@@ -152,7 +150,6 @@ impl Default for Options {
             upload_bytes_max: 48 << 20,
             stretch_parts: 16,
             stream_parts_max: 512,
-            one_stream_parts_max: 512,
             cache_bytes_max: 64 << 20,
             small_files_bytes_max: 256 << 20,
             replay_bytes_max: 16 << 10,

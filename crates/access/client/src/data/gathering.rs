@@ -20,7 +20,6 @@ use crate::config::Options;
 pub struct StreamBudget {
     parts: Arc<Semaphore>,
     stretch_parts: usize,
-    one_stream_parts_max: usize,
     gathered_max: usize,
     table: Mutex<GatheringTable>,
 }
@@ -35,15 +34,8 @@ struct GatheringTable {
 pub struct PartRoom {
     /// Until it is safe on two disks.
     pub in_window: MemoryPermit,
-    /// Until it is freed, which a slow third copy may put off. They are its stream's and the client's.
-    pub in_budget: [MemoryPermit; 2],
-}
-
-impl PartRoom {
-    /// The window that it was taken from.
-    pub fn window(&self) -> StreamWindow {
-        StreamWindow { not_safe: self.in_window.semaphore().clone(), not_freed: self.in_budget[0].semaphore().clone() }
-    }
+    /// Until it is freed, which a slow third copy may put off.
+    pub in_budget: MemoryPermit,
 }
 
 pub struct GatheredPart {
@@ -56,12 +48,8 @@ pub struct GatheredStretch {
     pub ends_block: bool,
 }
 
-/// Bounds the parts of one stream, whichever of its blocks they are in.
-#[derive(Clone)]
-pub struct StreamWindow {
-    not_safe: Arc<Semaphore>,
-    not_freed: Arc<Semaphore>,
-}
+/// The parts of one stream that are not yet safe, whichever of its blocks they are in.
+pub type StreamWindow = Arc<Semaphore>;
 
 /// A block that takes more parts. Dropping it drops those that have not been sent.
 pub struct FillingBlock {
@@ -74,22 +62,18 @@ impl StreamBudget {
         Arc::new(Self {
             parts: Arc::new(Semaphore::new(options.stream_parts_max as usize)),
             stretch_parts: options.stretch_parts as usize,
-            one_stream_parts_max: options.one_stream_parts_max as usize,
             gathered_max: options.stream_parts_max as usize / 2,
             table: Mutex::default(),
         })
     }
 
     pub fn new_window(&self) -> StreamWindow {
-        let [not_safe, not_freed] =
-            [2 * self.stretch_parts, self.one_stream_parts_max].map(Semaphore::new).map(Arc::new);
-        StreamWindow { not_safe, not_freed }
+        Arc::new(Semaphore::new(2 * self.stretch_parts))
     }
 
     pub async fn room(&self, window: &StreamWindow) -> PartRoom {
         let take = async |from: &Arc<Semaphore>| from.clone().acquire_owned().await.expect("budgets are never closed");
-        let in_window = take(&window.not_safe).await;
-        PartRoom { in_window, in_budget: [take(&window.not_freed).await, take(&self.parts).await] }
+        PartRoom { in_window: take(window).await, in_budget: take(&self.parts).await }
     }
 
     /// The budget bounds what the receiver may have queued.
@@ -136,16 +120,6 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-
-    #[test]
-    fn a_stream_waits_once_a_lagging_copy_holds_all_the_parts_that_it_may_have() {
-        let budget = StreamBudget::new(&Options { stretch_parts: 2, one_stream_parts_max: 6, ..Options::default() });
-        let window = budget.new_window();
-        let mut lagging = Vec::from_iter((0..10).map_while(|_| Some(budget.room(&window).now_or_never()?.in_budget)));
-        assert_eq!(lagging.len(), 6);
-        lagging.pop();
-        assert!(budget.room(&window).now_or_never().is_some());
-    }
 
     #[test]
     fn a_thousand_streams_that_are_written_in_turn_stay_within_the_budget_and_never_wait_for_one_another() {

@@ -209,7 +209,7 @@ impl OwnBlocks {
         let (plane, id, (done, compressed)) = (self.plane.clone(), self.id(block_index), oneshot::channel());
         self.plane.cluster.host.detach(async move { _ = done.send(plane.codec.compress_part(id, offset, data).await) });
         let block = &mut state.blocks[block_index as usize];
-        (block.bytes, block.window) = (bytes, Some(room.window()));
+        (block.bytes, block.window) = (bytes, Some(room.in_window.semaphore().clone()));
         let BlockContent::Filling { parts, upload } = std::mem::replace(&mut block.content, BlockContent::Released)
         else {
             unreachable!("it was found or made so")

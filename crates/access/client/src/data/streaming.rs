@@ -164,4 +164,4 @@ impl BlockStream {
 }
 
 /// A stretch's shares of its stream's window, and of the client's budget.
-type StretchRoom = (Vec<MemoryPermit>, Vec<[MemoryPermit; 2]>);
+type StretchRoom = (Vec<MemoryPermit>, Vec<MemoryPermit>);

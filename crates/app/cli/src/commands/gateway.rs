@@ -13,7 +13,7 @@ use crate::address::{default_port, with_port};
 use crate::context::{Context, cores, host_name};
 use crate::{daemon, output};
 
-/// An upload holds two stretches in memory, and half of one for a lagging copy. With the usual 16 parts, one alone would take the process past 64 MiB.
+/// An upload holds two stretches in memory. With the usual 16 parts, one alone would take the process past 64 MiB.
 const STRETCH_PARTS: u32 = 8;
 
 #[derive(Args)]
@@ -86,7 +86,6 @@ impl GatewayArgs {
             timeout: context.timeout,
             near: Some(host_name()),
             stretch_parts: STRETCH_PARTS,
-            one_stream_parts_max: 5 * STRETCH_PARTS / 2,
             ..Options::from_env()
         };
         let (client, tls) = (Client::connect(&file, options)?, self.tls_cert.zip(self.tls_key));
