@@ -319,13 +319,18 @@ impl Rig {
         panic!("it never came about that {goal}");
     }
 
-    pub async fn ask(&self, request: Request) -> Result<Response, Refusal> {
-        self.block_manager.serve(&Identity::new(Role::Admin, "admin"), request).await
+    pub fn ask(&self, request: Request) -> impl Future<Output = Result<Response, Refusal>> + use<> {
+        let block_manager = self.block_manager.clone();
+        async move { block_manager.serve(&Identity::new(Role::Admin, "admin"), request).await }
     }
 
-    /// Asks once, and returns the answer if it says that the work is done. Otherwise `request` is the one to send next.
+    /// Asks once, and returns the answer if it says at once that the work is done. Otherwise `request` is the one to send next.
     pub fn ask_again(&self, request: &mut Request) -> Option<Response> {
-        match (self.ask(request.clone()).now_or_never()?, request) {
+        Self::if_done(self.ask(request.clone()).now_or_never()?, request)
+    }
+
+    fn if_done(answer: Result<Response, Refusal>, request: &mut Request) -> Option<Response> {
+        match (answer, request) {
             (Ok(Response::Surveying { so_far: further, .. }), Request::Survey { so_far, .. }) => *so_far = further,
             (Ok(Response::Waiting(_) | Response::Rebalancing { .. }) | Err(Refusal::Busy(_)), _) => {}
             (done, _) => return Some(done.unwrap()),
@@ -333,11 +338,15 @@ impl Rig {
         None
     }
 
-    /// Asks again and again, until the answer says that the work is done.
+    /// Asks again and again, until the answer says that the work is done. Rounds go on while an answer is awaited.
     pub async fn ask_until(&mut self, mut request: Request) -> Response {
+        let mut asking = Box::pin(self.ask(request.clone()));
         for _ in 0..ROUNDS_MAX {
-            if let Some(done) = self.ask_again(&mut request) {
-                return done;
+            if let Some(answer) = asking.as_mut().now_or_never() {
+                if let Some(done) = Self::if_done(answer, &mut request) {
+                    return done;
+                }
+                asking.set(self.ask(request.clone()));
             }
             self.rounds(1).await;
         }
