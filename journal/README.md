@@ -173,6 +173,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [full-size-first-changes](full-size-first-changes.md) | And where does it go after streams, fewer calls and leases? |
 | [full-size-patches-and-routes](full-size-patches-and-routes.md) | What do 500 nodes wait for after patch rows, the new shuffle and routes? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
+| [proved-revocations](proved-revocations.md) | Whose word brings a revocation back after a rollback or a restore? |
 | [security](security.md) | What can a hostile peer do? |
 | [revocation](revocation.md) | How is one key shut out of a thousand nodes, and what may a worker do, at almost no cost to a task? |
 | [moving-trees](moving-trees.md) | How are trees of any size copied in, out and back, and what did snapshots forget? |

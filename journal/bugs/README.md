@@ -461,7 +461,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [last-link-of-many-is-not-seen](last-link-of-many-is-not-seen.md) | A file's last link was taken for one of several, if thousands had gone with a tree |
 | [last-links-stall-all-commits](last-links-stall-all-commits.md) | One commit that ruled out other links stalled all commits for a minute |
 | [last-transaction-number-commits-twice](last-transaction-number-commits-twice.md) | The last transaction number of a session could commit twice, and so free a block of another user's file |
-| [late-datanodes-and-new-secrets-revive-a-key](late-datanodes-and-new-secrets-revive-a-key.md) | New secrets and a late datanode let a rollback revive a key (open) |
+| [late-datanodes-and-new-secrets-revive-a-key](late-datanodes-and-new-secrets-revive-a-key.md) | New secrets and a late datanode let a rollback revive a key |
 | [late-lines-are-lost-at-a-second-takeover](late-lines-are-lost-at-a-second-takeover.md) | A late attempt's record is lost if the scheduler restarts again at once (open) |
 | [late-mapping-made-writable-loses-its-stores](late-mapping-made-writable-loses-its-stores.md) | A late mapping that is made writable afterwards loses its stores in silence (open) |
 | [late-mount-destroys-copies](late-mount-destroys-copies.md) | A disk that was mounted under a running datanode lost its segments |
@@ -603,7 +603,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [one-byte-locks-unlock-hides-a-failed-commit](one-byte-locks-unlock-hides-a-failed-commit.md) | The unlock of one byte hid a failed commit |
 | [one-commit-stalls-all-commits](one-commit-stalls-all-commits.md) | One commit could keep the sequencer for half a minute |
 | [one-damaged-manifest-hides-all-points](one-damaged-manifest-hides-all-points.md) | One damaged manifest kept `backup list` from showing any point |
-| [one-datanode-revokes-a-user-in-a-restore](one-datanode-revokes-a-user-in-a-restore.md) | During a restore of the metadata, one datanode can revoke any user (open) |
+| [one-datanode-revokes-a-user-in-a-restore](one-datanode-revokes-a-user-in-a-restore.md) | During a restore of the metadata, one datanode can revoke any user |
 | [one-dead-datanode-stops-all-shedding](one-dead-datanode-stops-all-shedding.md) | One dead datanode kept a full cluster from shedding snapshots |
 | [one-failed-read-ends-removed-file](one-failed-read-ends-removed-file.md) | One read that timed out ended a mount's replaced or removed open file for good |
 | [one-foreign-disk-replaces-filesystem](one-foreign-disk-replaces-filesystem.md) | One namenode on a folder of an earlier filesystem replaced the real one on all three |
@@ -1077,7 +1077,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [truncations-scan-without-bound](truncations-scan-without-bound.md) | One commit's truncations could keep the sequencer for as long as their user liked |
 | [twice-moved-file-hides-anothers-change](twice-moved-file-hides-anothers-change.md) | A job that had read two versions of a file was called up to date, because its tasks moved it before and after the change |
 | [twin-metadata-backups-delete-their-own-file](twin-metadata-backups-delete-their-own-file.md) | Two backups of the metadata that begin in one millisecond can leave no file |
-| [two-datanodes-shut-a-user-out](two-datanodes-shut-a-user-out.md) | During a rollback, two datanodes can shut a user out (open) |
+| [two-users-fill-the-disks](two-users-fill-the-disks.md) | Two users together can fill the disks past their quotas (open) |
+| [two-datanodes-shut-a-user-out](two-datanodes-shut-a-user-out.md) | During a rollback, two datanodes can shut a user out |
 | [two-local-clusters-take-one-port](two-local-clusters-take-one-port.md) | Two local clusters that were made at the same moment took the same ports |
 | [two-removals-wait-for-each-others-leases](two-removals-wait-for-each-others-leases.md) | Two mounts that removed names of files which they had stored to waited 20 s for each other |
 | [two-s3-servers-share-one-alert](two-s3-servers-share-one-alert.md) | Two targets with one address shared one alert |
@@ -1109,7 +1110,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read (open) |
 | [upgrade-test-takes-the-schedulers-transaction](upgrade-test-takes-the-schedulers-transaction.md) | A test of upgrades looked at the scheduler's transaction, and not its own |
 | [upgraded-lock-fails-after-appends](upgraded-lock-fails-after-appends.md) | An appender could not convert its shared `flock` |
-| [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory (open) |
+| [user-exhausts-a-node](user-exhausts-a-node.md) | One user can exhaust a small node's memory |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
 | [verified-point-is-too-large-to-restore](verified-point-is-too-large-to-restore.md) | A sound point was too large to restore |

@@ -1,12 +1,16 @@
-# One user can exhaust a small node's memory (open)
+# One user can exhaust a small node's memory
 
 **Showed.** One user can make a node use [2.5 GiB for each port](one-user-fills-a-nodes-memory.md).
 Filling [the datanodes through snapshots](snapshots-fill-the-disks-past-a-quota.md), and stopping others by [filling the namenodes](one-user-fills-the-namenodes-for-all.md), are fixed. Two users together can still do the first, if one takes snapshots of what the other overwrites.
 
 **Cause.** Memory is bounded for each user and port, whatever the machine has.
 
-**Fix.** None has been built. The bound would have to follow the machine's memory, and be shared among the users.
+**At first** no fix was built. The bound would have to follow the machine's memory, and be shared among the users.
 
-**Test.** [A script](../../bugs/open/user-exhausts-a-node), in which unfinished frames stop a datanode that has 512 MiB to spare. It does not try snapshots.
+**Mended.** All users share a quarter of the memory that the process may take, by its machine, its cgroups and its resource limits. A user's share may grow only to what is then left.
+That is the dynamic threshold of Choudhury and Hahne. It needs no eviction, and k users who take all that they can leave a part in k + 1 for the next. Closing the largest holder's connections would be fairer, but needs a list of them on the path of every frame.
+The snapshots have [a record of their own](two-users-fill-the-disks.md).
+
+**Test.** `unfinished_frames_of_many_users_do_not_stop_a_node_with_little_memory`.
 
 **Found by.** Independent reviews.

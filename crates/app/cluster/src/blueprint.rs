@@ -29,6 +29,9 @@ pub struct Blueprint {
     site_path: Option<Site>,
     pub layout: Layout,
     master_key: Key,
+    /// Datanodes may hold revocations that only these have signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_keys: Vec<Key>,
     authority: Authority,
     nodes: Vec<NodePlan>,
     #[serde(default)]
@@ -75,8 +78,18 @@ impl Blueprint {
     /// A cluster with fresh keys and no nodes yet.
     pub fn new(layout: Layout) -> Result<Self> {
         let (master_key, authority) = (Key(rand::random()), Authority::generate()?);
-        let (site_path, nodes, timeouts, others) = Default::default();
-        Ok(Self { local: false, site_path, layout: layout.check()?, master_key, authority, nodes, timeouts, others })
+        let (site_path, former_keys, nodes, timeouts, others) = Default::default();
+        Ok(Self {
+            local: false,
+            site_path,
+            layout: layout.check()?,
+            master_key,
+            former_keys,
+            authority,
+            nodes,
+            timeouts,
+            others,
+        })
     }
 
     #[must_use]
@@ -222,7 +235,8 @@ impl Blueprint {
 
     /// Replaces the keys from which all others are made. Nothing in the nodes' folders depends on them.
     pub fn rekey(&mut self) -> Result<()> {
-        (self.master_key, self.authority) = (Key(rand::random()), self.authority.successor()?);
+        self.authority = self.authority.successor()?;
+        self.renew_master_key();
         Ok(())
     }
 
@@ -266,9 +280,9 @@ impl Blueprint {
         Ok(name)
     }
 
-    /// Replaces the key from which those of tickets and receipts derive. Nothing on a disk depends on it.
+    /// Replaces the key from which those of tickets and receipts derive.
     pub fn renew_master_key(&mut self) {
-        self.master_key = Key(rand::random());
+        self.former_keys.push(std::mem::replace(&mut self.master_key, Key(rand::random())));
     }
 
     pub fn roster(&self) -> Roster {
@@ -342,7 +356,9 @@ impl Blueprint {
 
     fn config_of(&self, node: &NodePlan, roster: &Roster) -> Result<NodeConfig> {
         let secrets = match node.role {
-            Role::Namenode => Some(Secrets::Namenode { master_key: self.master_key.clone() }),
+            Role::Namenode => {
+                Some(Secrets::Namenode { master_key: self.master_key.clone(), former_keys: self.former_keys.clone() })
+            }
             Role::Datanode => Some(Secrets::Datanode {
                 ticket_key: self.master_key.for_tickets(),
                 receipt_key: self.master_key.for_receipts_of(node.name),

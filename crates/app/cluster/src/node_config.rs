@@ -38,6 +38,9 @@ pub struct NodeConfig {
 pub enum Secrets {
     Namenode {
         master_key: Key,
+        /// The master keys that it has replaced, by which datanodes may still prove a revocation.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        former_keys: Vec<Key>,
     },
     Datanode {
         ticket_key: Key,

@@ -27,7 +27,7 @@ pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSen
 pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, open_durable, replace_file};
 pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
-pub use memory::memory_bytes;
+pub use memory::{memory_bytes, memory_limit_bytes};
 pub use runtime::{Host, Instant, Runtime, Task, TimedOut};
 pub use tokio_runtime::vital_runtime;
 

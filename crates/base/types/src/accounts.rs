@@ -124,10 +124,19 @@ impl Revocations {
         Self { proofs: users.chain(nodes).map(sign).collect(), ..self }
     }
 
-    /// Those that `key` has signed, without their proofs.
-    pub fn proved(&self, key: &Key) -> Self {
+    /// Without those that `known` has too.
+    #[must_use]
+    pub fn less(mut self, known: &Self) -> Self {
+        self.users.retain(|name, it| *it > known.users.get(name).copied().unwrap_or_default());
+        self.nodes.retain(|name, _| !known.nodes.contains_key(name));
+        self
+    }
+
+    /// Those that any of `keys` has signed, without their proofs.
+    pub fn proved<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) -> Self {
         let mut proved = Self::default();
-        for Revocation { holder, oldest_good } in self.proofs.values().filter_map(|proof| key.verify(proof)) {
+        let verified = keys.into_iter().flat_map(|key| self.proofs.values().filter_map(|proof| key.verify(proof)));
+        for Revocation { holder, oldest_good } in verified {
             match holder {
                 KeyHolder::User(name) => proved.users.insert(name.clone(), *oldest_good),
                 KeyHolder::Node(name) => proved.nodes.insert(name.clone(), *oldest_good),

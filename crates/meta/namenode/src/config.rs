@@ -13,6 +13,8 @@ use pactfs_types::ticket::Key;
 pub struct Config {
     /// The namenodes' master key, from which those of tickets and receipts derive.
     pub key: Key,
+    /// Those that it has replaced. They only check the revocations that datanodes hand back.
+    pub former_keys: Vec<Key>,
     pub layout: Layout,
     /// The format of a filesystem that these namenodes found. One that exists keeps its own.
     pub new_filesystem_format: Format,
@@ -68,6 +70,7 @@ impl Config {
     pub fn new(roster: Roster, key: Key, layout: Layout) -> Self {
         Self {
             key,
+            former_keys: Vec::new(),
             layout,
             new_filesystem_format: pactfs_net::formats::known().newest,
             opens_top_folder: true,

@@ -3,12 +3,13 @@
 //! The store holds only decided batches. That matters because a list never shrinks, so it must not hear of a revocation
 //! that a failover could still abort.
 //!
-//! A restored store lacks what was revoked after its backup. Until that restore is finished, the datanodes' lists count too.
+//! A store that was restored or rolled back lacks what was revoked since. But namenodes sign each revocation, so any datanode
+//! can prove it to them at any time, and none can make one up. While a rollback is pending this namenode turns those users away,
+//! and tells no other node. Otherwise the coordinator commits them again.
 //!
-//! A store that was rolled back lacks some too. But namenodes sign each revocation, so any datanode can prove it to them at any
-//! time, and none can make one up. While the rollback is pending this namenode turns those users away, and tells no other node.
-//! Otherwise the coordinator commits them again. During a rollback the word of two counts as well, since datanodes store no proofs
-//! before format 7, and new secrets make those that they have worthless.
+//! A proof may be older than the namenodes' secrets. The former secrets may have been stolen, so their proofs count only in a
+//! cluster whose rows have gone back. A datanode's bare word revokes nobody, and is shown to the administrator. The exception
+//! is a cluster whose format is older than 7, where datanodes store no proofs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,21 +18,29 @@ use pactfs_net::RevocationList;
 use pactfs_store::Store;
 use pactfs_types::accounts::{Revocations, check_account_name};
 use pactfs_types::ticket::Key;
-use pactfs_types::{Error, Identity, KeyGeneration, NodeName, Role, User};
+use pactfs_types::{Error, Format, Identity, KeyGeneration, NodeName, Role, User};
 use parking_lot::{Mutex, RwLock};
 
 use crate::registry;
+
+/// The most names that advice gives.
+const ADVISED_NAMES_MAX: usize = 10;
 
 pub(crate) struct StoredRevocations {
     pub list: RevocationList,
     store: Store,
     key: Key,
+    former_keys: Vec<Key>,
     merged_up_to: Mutex<Option<KeyGeneration>>,
     /// By the datanode that has sent each.
     remembered: Mutex<BTreeMap<String, Revocations>>,
     recorded: Mutex<Revocations>,
     /// What datanodes have proved beyond that.
     proved: Mutex<Revocations>,
+    /// The same, by any of the former keys.
+    proved_formerly: Mutex<Revocations>,
+    /// What each datanode last said beyond that, with no proof by any key.
+    unproved: Mutex<BTreeMap<String, Revocations>>,
     /// What each knew beyond that when it first called. A history is left only with a restart, so later news is not taken.
     claimed: Mutex<BTreeMap<String, Revocations>>,
     /// The users whom accepting the pending rollback would revoke.
@@ -39,9 +48,23 @@ pub(crate) struct StoredRevocations {
 }
 
 impl StoredRevocations {
-    pub fn new(list: RevocationList, store: Store, key: Key) -> Self {
-        let (merged_up_to, remembered, recorded, proved, claimed, suspended) = Default::default();
-        Self { list, store, key, merged_up_to, remembered, recorded, proved, claimed, suspended }
+    pub fn new(list: RevocationList, store: Store, key: Key, former_keys: Vec<Key>) -> Self {
+        let (merged_up_to, remembered, recorded, proved, proved_formerly, unproved, claimed, suspended) =
+            Default::default();
+        Self {
+            list,
+            store,
+            key,
+            former_keys,
+            merged_up_to,
+            remembered,
+            recorded,
+            proved,
+            proved_formerly,
+            unproved,
+            claimed,
+            suspended,
+        }
     }
 
     /// A suspended user's newer key is refused too, since the older rows would give it the groups of the one before.
@@ -67,30 +90,72 @@ impl StoredRevocations {
     }
 
     pub fn hear_datanode(&self, name: &str, remembered: Revocations) {
-        let proved = self.less_recorded(remembered.proved(&self.key));
+        let (proved, formerly) = (remembered.proved([&self.key]), remembered.proved(&self.former_keys));
+        let news = self.less_recorded(remembered.clone());
+        self.unproved.lock().insert(name.to_owned(), news.clone().less(&proved).less(&formerly));
+        self.claimed.lock().entry(name.to_owned()).or_insert(news);
+        let (proved, formerly) = (self.less_recorded(proved), self.less_recorded(formerly));
         self.proved.lock().merge(proved);
-        self.claimed.lock().entry(name.to_owned()).or_insert_with(|| self.less_recorded(remembered.clone()));
+        self.proved_formerly.lock().merge(formerly);
         if ReadView::newest(&self.store).filesystem().is_none() || self.is_restoring() {
             self.remembered.lock().entry(name.to_owned()).or_default().merge(remembered);
         }
     }
 
-    fn less_recorded(&self, mut list: Revocations) -> Revocations {
-        let recorded = self.recorded.lock();
-        list.users.retain(|name, it| {
-            check_account_name(name).is_ok() && *it > recorded.users.get(name).copied().unwrap_or_default()
-        });
-        list.nodes.retain(|name, _| name.parse::<NodeName>().is_ok() && !recorded.nodes.contains_key(name));
+    fn less_recorded(&self, list: Revocations) -> Revocations {
+        let mut list = list.less(&self.recorded.lock());
+        list.users.retain(|name, _| check_account_name(name).is_ok());
+        list.nodes.retain(|name, _| name.parse::<NodeName>().is_ok());
         list
     }
 
     /// What the rows have yet to revoke.
     pub fn unrecorded(&self) -> Revocations {
         let (view, mut known) = (ReadView::newest(&self.store), self.proved.lock().clone());
-        if pactfs_block_manager::is_rollback_pending(view) {
+        if self.has_gone_back() {
+            known.merge(self.proved_formerly.lock().clone());
+        }
+        if pactfs_block_manager::is_rollback_pending(view) && !self.are_proofs_stored() {
             known.merge(self.claimed_twice());
         }
         self.less_recorded(known)
+    }
+
+    /// Whether a rollback or a restore is under way, or has ever been.
+    fn has_gone_back(&self) -> bool {
+        pactfs_block_manager::settled_generation(ReadView::newest(&self.store)) != Some(0) || self.is_restoring()
+    }
+
+    fn are_proofs_stored(&self) -> bool {
+        ReadView::newest(&self.store).format_in_force() >= Some(Format(7))
+    }
+
+    /// Such a list is a thief's, or was signed with secrets that the namenodes' files have never held.
+    pub fn advice_on_unproved(&self) -> Option<String> {
+        if !self.has_gone_back() {
+            return None;
+        }
+        let (mut datanodes, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let (lists, pending) = (self.unproved.lock().clone(), self.unrecorded());
+        for (datanode, list) in lists {
+            let list = self.less_recorded(list).less(&pending);
+            if !list.is_empty() && self.list.check(&Identity::new(Role::Datanode, &datanode)).is_ok() {
+                names.extend(list.users.into_keys().chain(list.nodes.into_keys()));
+                datanodes.insert(datanode);
+            }
+        }
+        let some = |names: BTreeSet<String>| {
+            let rest = (names.len() > ADVISED_NAMES_MAX).then(|| format!("{} more", names.len() - ADVISED_NAMES_MAX));
+            Vec::from_iter(names.into_iter().take(ADVISED_NAMES_MAX).chain(rest)).join(", ")
+        };
+        (!names.is_empty()).then(|| {
+            format!(
+                "A key of {} is revoked according to {}, but with no proof, so it still works. If that is true, revoke it \
+                again. Otherwise a datanode's file may have been stolen: use `pactfs node revoke`.",
+                some(names),
+                some(datanodes)
+            )
+        })
     }
 
     /// One datanode's key may be a thief's.
@@ -116,9 +181,13 @@ impl StoredRevocations {
         self.remembered.lock().contains_key(datanode)
     }
 
-    /// What the datanodes remember. One that another has down as revoked may be a thief's, and has no say.
+    /// What a restore takes from the datanodes. Without proofs, one that another has down as revoked has no say.
     pub fn remembered(&self) -> Revocations {
         let (lists, mut all) = (self.remembered.lock(), Revocations::default());
+        if self.are_proofs_stored() {
+            lists.values().for_each(|list| all.merge(list.proved(self.former_keys.iter().chain([&self.key]))));
+            return all;
+        }
         let is_trusted = |name: &String| !lists.values().any(|list| list.nodes.contains_key(name));
         lists.iter().filter(|(name, _)| is_trusted(name)).for_each(|(_, list)| all.merge(list.clone()));
         all

@@ -36,7 +36,7 @@ pub fn start(
     are_closed: &Arc<AtomicBool>,
 ) -> Result<(Notary, BTreeMap<NodeName, Task>)> {
     let namenode = config.roster.namenodes.first().context("the cluster has no namenode")?.name;
-    let Some(Secrets::Namenode { master_key }) = NodeConfig::load(&Blueprint::node_file(keys, namenode))?.secrets
+    let Some(Secrets::Namenode { master_key, .. }) = NodeConfig::load(&Blueprint::node_file(keys, namenode))?.secrets
     else {
         bail!("the file of {namenode} lacks its keys");
     };

@@ -444,7 +444,7 @@ impl NodeBase {
         (audit_size, transaction_memory, lease_after): (Option<u64>, Option<u64>, Option<std::time::Duration>),
         founding: &FoundingFlags,
     ) -> Result<Arc<Namenode>> {
-        let Some(Secrets::Namenode { master_key }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
+        let Some(Secrets::Namenode { master_key, former_keys }) = self.config.secrets.clone() else { bail!(NO_KEYS) };
         // So that votes and heartbeats never queue behind clients.
         let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
         let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
@@ -460,6 +460,7 @@ impl NodeBase {
             revocations,
         };
         let mut config = self.namenode_config(master_key)?;
+        config.former_keys = former_keys;
         config.lease_after = lease_after.unwrap_or(config.lease_after);
         config.audit_bytes = audit_size.unwrap_or(config.audit_bytes);
         config.transaction_memory_bytes = transaction_memory.unwrap_or(pactfs_host::memory_bytes() / 4) as usize;

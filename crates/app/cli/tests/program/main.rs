@@ -13,6 +13,7 @@ mod datanode_disks;
 mod documents;
 mod exiting;
 mod extremes;
+mod false_revocations;
 mod files;
 mod hostile;
 mod jobs;

@@ -7,10 +7,10 @@ use serde_json::json;
 use crate::last_copy::{await_advice, genome, start_all_but, with_genome};
 use crate::support::{Cluster, base64, eventually, small};
 
-const ROLLED_BACK: &str = "The namenodes have been rolled back";
-const RESTORE: &str = "rm -r cluster/nn?; cp -a backup/nn? cluster";
+pub const ROLLED_BACK: &str = "The namenodes have been rolled back";
+pub const RESTORE: &str = "rm -r cluster/nn?; cp -a backup/nn? cluster";
 
-fn up_rolled_back(cluster: &Cluster) {
+pub fn up_rolled_back(cluster: &Cluster) {
     cluster.try_sh("pactfs cluster up --dir cluster").failed(1, "pactfs admin accept-rollback");
 }
 
@@ -269,13 +269,13 @@ fn datanodes_cannot_make_up_a_revocation_and_one_cannot_even_in_a_rollback() {
     eventually("eve is refused", || cluster.try_sh("pactfs --cluster eve.toml ls /").stderr.contains("revoked"));
 }
 
-fn await_saved(cluster: &Cluster, revoked: &str) {
+pub fn await_saved(cluster: &Cluster, revoked: &str) {
     let saved = format!("for n in 1 2 3; do grep -q {revoked} cluster/dn$n/revoked-keys || exit 1; done");
     eventually("the datanodes have saved that", || cluster.try_sh(&saved).code == Some(0));
 }
 
 /// Ada is revoked, the cluster is stopped for `meanwhile`, and the namenodes return on older disks.
-fn check_that_a_revocation_needs_no_proof(cluster: &Cluster, meanwhile: &str) {
+fn check_that_a_revocation_survives(cluster: &Cluster, meanwhile: &str) {
     cluster.add_user("ada", "lab");
     cluster.down().unwrap();
     cluster.sh("mkdir backup; cp -a cluster/nn? backup");
@@ -294,12 +294,12 @@ fn a_rollback_before_the_upgrade_is_finalized_revives_no_revoked_key() {
     let cluster = Cluster::stopped(small());
     cluster.sh("PACTFS_NEWEST_FORMAT=6 pactfs cluster up --dir cluster; pactfs cluster down --dir cluster");
     cluster.up().unwrap();
-    check_that_a_revocation_needs_no_proof(&cluster, "true");
+    check_that_a_revocation_survives(&cluster, "true");
 }
 
 #[test]
 fn a_rollback_that_comes_with_new_secrets_revives_no_revoked_key() {
-    check_that_a_revocation_needs_no_proof(&with_genome(), "pactfs node rewrite --dir cluster --new-secrets");
+    check_that_a_revocation_survives(&with_genome(), "pactfs node rewrite --dir cluster --new-secrets");
 }
 
 #[test]
@@ -317,7 +317,6 @@ fn datanodes_can_prove_a_revocation_that_is_older_than_the_namenodes_secrets() {
     eventually("it is signed again", || cluster.try_sh("cmp first cluster/dn1/revoked-keys").code == Some(1));
     cluster.sh("echo newer | pactfs put - /new");
     cluster.down().unwrap();
-    // The word of two would need no proof.
     cluster.sh(&format!("{RESTORE}; rm -f cluster/dn[2-9]/revoked-keys"));
     up_and_accept(&cluster);
     eventually("it is recorded", || cluster.try_sh("pactfs user list | grep 'ada *revoked'").code == Some(0));

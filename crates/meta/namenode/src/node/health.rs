@@ -19,6 +19,9 @@ impl NamenodeState {
             async { if peer.role == Role::Admin { self.advice_on_members_cuts().await } else { Vec::new() } };
         let (mut status, own, of_members) = join3(self.confirmed_status(), self.advice_on_own_cuts(), of_members).await;
         status.advice.extend(own.into_iter().chain(of_members));
+        if peer.role == Role::Admin {
+            status.advice.extend(self.revocations.advice_on_unproved());
+        }
         status
     }
 

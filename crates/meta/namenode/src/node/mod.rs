@@ -108,7 +108,12 @@ impl Namenode {
         config: Config,
     ) -> io::Result<Self> {
         let name = peers.network.identity().name.parse().map_err(io::Error::other)?;
-        let revocations = Arc::new(StoredRevocations::new(peers.revocations, store.clone(), config.key.clone()));
+        let revocations = Arc::new(StoredRevocations::new(
+            peers.revocations,
+            store.clone(),
+            config.key.clone(),
+            config.former_keys.clone(),
+        ));
         let peer_listener = revocations.list.guard_listener(peers.listener, peers.network.identity(), |_| true);
         let peer_network = revocations.list.guard(peers.network);
         let vital_lane = pactfs_net::vital(&peer_network);

@@ -200,3 +200,40 @@ async fn a_deeply_nested_spec_does_not_overflow_a_schedulers_stack() {
     assert!(matches!(&answer, Err(jobs::Refusal::Mistake(it)) if it.message.contains("nested")), "{answer:?}");
     target.assert_unharmed();
 }
+
+/// A limit on its data segment stands for a small machine.
+#[test]
+fn unfinished_frames_of_many_users_do_not_stop_a_node_with_little_memory() {
+    const BEGIN_FRAMES: &str = r#"
+import contextlib, json, socket, ssl, struct, sys
+host, port = sys.argv[1].split(":")
+streams = []
+for user in sys.argv[3:]:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    authority, certificate, key = json.load(open(f"{user}.json"))
+    context.load_verify_locations(authority)
+    context.load_cert_chain(certificate, key)
+    context.set_alpn_protocols([sys.argv[2]])
+    for _ in range(8):
+        with contextlib.suppress(OSError):
+            stream = context.wrap_socket(socket.create_connection((host, port), 60))
+            stream.sendall(struct.pack("<QII", 1, 0, 63 << 20) + bytes(62 << 20))
+            streams.append(stream)
+print(len(streams))
+"#;
+    let target = Target::new();
+    let (cluster, datanode) = (&target.cluster, target.cluster.node("dn1").unwrap());
+    std::fs::write(cluster.scratch().join("begin.py"), BEGIN_FRAMES).unwrap();
+    for user in ["eve", "mal", "tom"] {
+        cluster.add_user(user, "lab");
+        cluster.sh(&format!("pactfs --cluster {user}.toml user pem --dir {user} --json > {user}.json"));
+    }
+    let (pid, format) = (datanode.pid.unwrap(), pactfs_types::Formats::SPOKEN.newest.0);
+    cluster.sh(&format!(
+        "prlimit --pid {pid} --data=$(( ($(awk '/^VmData/ {{print $2}}' /proc/{pid}/status) + 2**20) * 1024 ))"
+    ));
+    let begun = cluster.sh(&format!("python3 begin.py {} pactfs-format/{format} eve mal tom", datanode.addr));
+    assert!((1..24).contains(&begun.trim().parse::<u32>().unwrap()), "{begun}");
+    target.assert_unharmed();
+}
