@@ -51,3 +51,8 @@ Nothing was run for these verdicts.
 | `Facts` is left out of the schema | Yes. The type had moved to another file. | Yes, and `tree.rs` is covered again. `Facts` is encoded only into a spool's unnamed temporary file, which the same process reads back. |
 
 We then ran the test of `until_admitted` three times each way. With the mend, one more of the flood's commits passed before hers. Without it the test failed each time, after two minutes; we did not keep which assertion that was.
+
+## A test that needed a thread to run first
+
+CI refused a landing for `writes_wait_while_one_machine_is_in_maintenance_and_another_is_down`. Its rig polled each request once and dropped it, up to 5,000 times. A maintenance is checked on another thread,
+so it was granted only if the kernel ran that thread as it woke. Under `chrt --batch 0` on one core, where a thread that wakes displaces nobody, the test failed at once. The rig now awaits each answer, and the test passes there.

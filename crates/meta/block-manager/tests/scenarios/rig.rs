@@ -333,6 +333,7 @@ impl Rig {
         match (answer, request) {
             (Ok(Response::Surveying { so_far: further, .. }), Request::Survey { so_far, .. }) => *so_far = further,
             (Ok(Response::Waiting(_) | Response::Rebalancing { .. }) | Err(Refusal::Busy(_)), _) => {}
+            (Ok(Response::Fsck(figures)), _) if !figures.finished => {}
             (done, _) => return Some(done.unwrap()),
         }
         None
