@@ -130,3 +130,14 @@ Several of those losses can be told from the caller's own stack, with no scan an
 | Ctrl-C ends a transaction through any wrapper | The next call aborts it, and raises. | `test_failed_calls.py`, `test_sound_programs.py` |
 | a program's own `close` is refused beneath an open writer, or after it has caught a cache's failed local write | Not won back. It saves what has reached the file, as the guide says. | `test_closing_a_file_beneath_an_open_writer_saves_just_what_reached_it` |
 | a cache's file raises at a second `close`, and an unchecked cache drops a late download | Not won back. fsspec makes no call on us there. | none |
+
+## Two refusals that were weighed and not made
+
+Each would end a listed wrong answer with an error. Each would also refuse programs that get right answers today, and far more of those.
+
+| refusal | it would end | it would break |
+|---|---|---|
+| After a failed block, all other threads' and children's writes by URL | [Late work in an older queue](bugs/queued-url-outlives-failed-transaction.md), and a hundred lines that read frames | Every program that retries a conflict and later writes from a pool. Pools start their threads and processes on demand, so a new thread can take an old item, and the refusal could never be lifted. It would come only in the runs that had met a conflict. |
+| Absolute links in `data`, beside `mount` or with no namespace | [A link's text that names the worker's folder](bugs/data-beside-a-mount-shows-the-workers-path.md) | Every such task that follows one, as in a conda environment. Those get the right bytes, and a job that would publish such a link fails already. |
+
+`start_transaction` is refused, since its bug was a silent loss, and one line mends a program that uses it.

@@ -1089,7 +1089,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unbuffered-appender-finds-the-end-at-zero](unbuffered-appender-finds-the-end-at-zero.md) | In a transaction, an unbuffered Python appender finds its file's end at 0 |
 | [unclosed-file-is-lost-unheard-at-os-exit](unclosed-file-is-lost-unheard-at-os-exit.md) | A file that is never closed is lost unheard at `os._exit` (open) |
 | [undecided-commit-is-cut-after-restores](undecided-commit-is-cut-after-restores.md) | A namenode cut the last copy of its last commits, if the others were restored from backups that lack only those |
-| [unended-transaction-swallows-later-writes](unended-transaction-swallows-later-writes.md) | An fsspec transaction that is never ended swallows later writes (open) |
+| [unended-transaction-swallows-later-writes](unended-transaction-swallows-later-writes.md) | An fsspec transaction that is never ended swallows later writes |
 | [unequal-namenode-disks-stop-all-commits](unequal-namenode-disks-stop-all-commits.md) | With disks of unequal size, a user could fill two namenodes, and then nothing committed |
 | [uneven-machines-cannot-code](uneven-machines-cannot-code.md) | Fifteen datanodes on twelve machines leave blocks uncoded (open) |
 | [unfinished-uploads-bar-large-writes](unfinished-uploads-bar-large-writes.md) | One user's unfinished uploads barred everybody's large blocks |

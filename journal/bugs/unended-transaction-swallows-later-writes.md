@@ -1,12 +1,14 @@
-# An fsspec transaction that is never ended swallows later writes (open)
+# An fsspec transaction that is never ended swallows later writes
 
 **Showed.** A function calls `start_transaction`, catches an exception that skips `end_transaction`, and goes on. Its later writes never commit, and only a warning at exit tells.
 
 **Cause.** Until the exit it makes the same calls as a sound program that catches an error inside its transaction, and ends that later.
 
-**Fix.** None, for that reason.
+**At first** there was no fix, for that reason.
 
-**Test.** `test_a_write_is_saved_after_its_own_function_has_caught_an_interrupt`, which is expected to fail.
+**Mended.** `start_transaction` is refused, with the way to do it. A program that calls `__enter__` by hand, or never closes its `ExitStack`, still holds an open transaction, as it would hold a lock.
+
+**Test.** `test_a_transaction_that_no_block_would_end_is_refused_and_swallows_no_write`.
 
 **Found by.** Reading, while its family was mended.
 

@@ -52,6 +52,10 @@ class Backend(AbstractFileSystem):
         _wrappers.check_may_change()
         return self._files_for_this_work
 
+    def start_transaction(self) -> None:
+        """fsspec's own only sets a flag. Each of our transactions refuses this, with its reason."""
+        self.transaction.start()
+
     def _check_may_leave(self) -> None:
         """Raises unless a copy in another process would mean the same."""
         raise NotImplementedError
@@ -524,9 +528,6 @@ class BoundFileSystem(Backend):
         if self._bound_to._ended:
             raise errors._of("invalid", "this filesystem's transaction has ended; finish its work within the block")
         return self._bound_to
-
-    def start_transaction(self) -> None:
-        self.transaction.start()
 
     def _check_may_leave(self) -> NoReturn:
         message = "what filesystem() gives cannot be sent to another process; use threads, or URLs under `pactfs run`"

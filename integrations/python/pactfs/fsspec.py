@@ -16,7 +16,7 @@ import os
 import sys
 import warnings
 import weakref
-from typing import Any, cast
+from typing import Any, NoReturn, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.config import apply_config
@@ -50,7 +50,7 @@ class _SureExit:
         if transaction is None:
             return theirs
         held = functools.partial(theirs, transaction)
-        if not transaction.is_open or transaction.awaits_block:
+        if not transaction.is_open:
             weakref.finalize(held, transaction.abandon).atexit = False
         return held
 
@@ -58,7 +58,7 @@ class _SureExit:
 class _RealTransaction(FsspecTransaction):
     """fsspec's own defers each file and then commits them one by one. Ours covers every operation, and is atomic."""
 
-    awaits_block = is_open = failed = _must_leave = _is_in_block = False
+    is_open = failed = _must_leave = _is_in_block = False
     # A helper may end its transaction in a `finally`, though its start was refused. That must not end the block's.
     _refused_starts = 0
     __exit__ = _SureExit()
@@ -68,12 +68,16 @@ class _RealTransaction(FsspecTransaction):
         super().__exit__(*failure)
 
     def __enter__(self) -> _RealTransaction:
-        if not self.awaits_block:
-            self.start()
-        self.awaits_block, self._is_in_block = False, True
+        self._begin()
+        self._is_in_block = True
         return self
 
-    def start(self) -> None:
+    def start(self) -> NoReturn:
+        """If an exception skipped the call that ends it, nothing would ever commit the program's later writes."""
+        self._refused_starts += self._is_in_block
+        raise errors._of("invalid", "only a block can begin a transaction; use `with spec.transaction:`")
+
+    def _begin(self) -> None:
         if self.is_open:
             self.check_attended()
             raise errors._of("invalid", "transactions do not nest")
@@ -108,7 +112,7 @@ class _RealTransaction(FsspecTransaction):
         self.failed, fs._failure = False, earlier
 
     def check_attended(self) -> None:
-        """Ctrl-C can skip `end_transaction`, or a wrapper's `__exit__`. Then nothing would commit later writes."""
+        """Ctrl-C can skip the `__exit__` of an `ExitStack` or a wrapper. Then nothing would commit later writes."""
         if self.is_open and self._beginners.have_failed():
             self._is_in_block = False
             self.complete(commit=False)
@@ -116,7 +120,7 @@ class _RealTransaction(FsspecTransaction):
             raise errors._of("invalid", message)
 
     def abandon(self) -> None:
-        if self._must_leave and not self.awaits_block:
+        if self._must_leave:
             self._fail()
         if self.failed:
             self.txn.abort()
@@ -270,23 +274,6 @@ class PactFileSystem(Backend, metaclass=_CachedByCluster):
         if here:
             return here.txn
         return self._made_within.txn if self._made_within and self._made_within.is_open else None
-
-    def start_transaction(self) -> Any:
-        """fsspec's own only sets a flag."""
-        transaction = self.transaction
-        was_open = transaction.is_open
-        transaction.check_attended()
-        if transaction._is_in_block:
-            transaction._refused_starts += 1
-            raise errors._of("invalid", "transactions do not nest")
-        try:
-            transaction.start()
-        except BaseException:
-            if not was_open:
-                transaction.abandon()
-            raise
-        transaction.awaits_block = True
-        return transaction
 
     def _check_may_leave(self) -> None:
         if not self._snapshot and self._current_transaction():

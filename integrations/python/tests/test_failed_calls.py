@@ -14,10 +14,10 @@ def spec(cluster):
     return fsspec.filesystem("pactfs", skip_instance_cache=True)
 
 
-@pytest.mark.parametrize("way", ["started", "stack"])
+@pytest.mark.parametrize("way", ["entered", "stack"])
 def test_a_transaction_whose_function_was_interrupted_swallows_no_later_write(client, spec, home, way):
     def cell():
-        spec.start_transaction() if way == "started" else contextlib.ExitStack().enter_context(spec.transaction)
+        spec.transaction.__enter__() if way == "entered" else contextlib.ExitStack().enter_context(spec.transaction)
         spec.touch(f"{home}/inside")
         raise KeyboardInterrupt
 
@@ -47,7 +47,7 @@ def test_the_outcome_of_making_a_folder_does_not_pass_for_that_of_its_file(spec,
 @pytest.mark.parametrize("on_thread", [False, True])
 def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, spec, home, on_thread):
     async def fail():
-        spec.start_transaction()
+        spec.transaction.__enter__()
         await asyncio.to_thread(spec.touch, f"{home}/inside")
         raise KeyError
 
@@ -63,7 +63,7 @@ def test_a_transaction_whose_coroutine_failed_swallows_no_later_write(client, sp
 
 def test_a_transaction_outlives_a_generator_that_is_dropped(client, spec, home):
     def paths():
-        spec.start_transaction()
+        spec.transaction.__enter__()
         yield f"{home}/f"
 
     spec.touch(next(paths()))
@@ -74,7 +74,7 @@ def test_a_transaction_outlives_a_generator_that_is_dropped(client, spec, home):
 def test_but_not_a_context_manager_whose_block_fails(client, spec, home):
     @contextlib.contextmanager
     def atomically():
-        spec.start_transaction()
+        spec.transaction.__enter__()
         yield
         spec.end_transaction()
 

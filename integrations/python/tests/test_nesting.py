@@ -44,7 +44,7 @@ def spec(cluster):
 def test_a_block_commits_all_or_nothing(client, spec, home, helper, fails):
     with contextlib.suppress(ZeroDivisionError), spec.transaction:
         spec.pipe(f"{home}/first", b"1")
-        with pytest.raises(errors.Invalid, match="do not nest"):
+        with pytest.raises(errors.Invalid, match="do not nest|only a block"):
             helper(spec)
         spec.pipe(f"{home}/second", b"2")
         1 / (not fails)

@@ -42,16 +42,6 @@ def test_a_stream_that_is_dropped_within_a_call_publishes_nothing(client, spec, 
     assert client.read(f"{home}/f") == b"old"
 
 
-@open_bug("unended-transaction-swallows-later-writes")
-def test_a_write_is_saved_after_its_own_function_has_caught_an_interrupt(client, spec, home):
-    with contextlib.suppress(KeyboardInterrupt):
-        spec.start_transaction()
-        raise KeyboardInterrupt
-    spec.touch(f"{home}/later")
-    spec.transaction.complete(commit=False)
-    assert client.exists(f"{home}/later")
-
-
 @open_bug("queued-url-outlives-failed-transaction")
 def test_a_url_that_a_failed_block_left_in_an_older_pool_of_multiprocessings_is_refused(client, spec, home):
     ended = threading.Event()

@@ -235,12 +235,13 @@ def test_under_run_another_file_is_refused(cluster, home):
     cluster.run("run", "--", sys.executable, "-c", NAMING, cluster.add_user(f"u{home[-12:]}"))
 
 
-def test_start_transaction_starts_one(client, spec, home):
-    spec.start_transaction()
+def test_a_transaction_that_no_block_would_end_is_refused_and_swallows_no_write(client, spec, home):
+    for start in spec.start_transaction, spec.transaction.start:
+        with pytest.raises(errors.Invalid, match="use `with spec.transaction"):
+            start()
     spec.pipe(f"{home}/a", b"")
-    assert client.listdir(home) == []
-    spec.end_transaction()
-    with spec.start_transaction():
+    assert client.listdir(home) == ["a"]
+    with spec.transaction:
         spec.pipe(f"{home}/b", b"")
     assert client.listdir(home) == ["a", "b"]
 

@@ -238,43 +238,18 @@ def test_ctrl_c_lets_no_bound_transaction_swallow_later_writes_however_it_was_be
     interrupt_at_every_call(client, home, lambda _, arm: wrap(begin, arm))
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_nor_a_started_one_of_fsspecs_in_a_block(client, home):
-    interrupt_at_every_call(client, home, lambda spec, arm: in_a_block(spec.start_transaction, arm))
-
-
-def test_a_started_one_that_is_never_ended_saves_nothing_and_says_so(client, home):
-    script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.start_transaction(); spec.touch('{home}/f')"
+def test_an_entered_one_that_is_never_ended_saves_nothing_and_says_so(client, home):
+    script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.transaction.__enter__(); spec.touch('{home}/f')"
     said = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stderr
     assert "transaction was never ended" in said and client.listdir(home) == []
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_ctrl_c_within_start_transaction_begins_none(client, home):
-    def start(spec, arm):
-        arm()
-        spec.start_transaction()
-        sys.setprofile(None)
-        spec.end_transaction()
-
-    interrupt_at_every_call(client, home, start)
-
-
-def test_a_look_at_a_started_transaction_does_not_end_it(client, home):
-    spec = fsspec.filesystem("pactfs")
-    assert hasattr(spec.start_transaction(), "__exit__")
-    spec.touch(f"{home}/f")
-    assert client.listdir(home) == []
-    spec.end_transaction()
-    assert client.listdir(home) == ["f"]
-
-
 def test_a_look_at_its_end_does_not_end_it(client, home):
     spec = fsspec.filesystem("pactfs")
-    spec.start_transaction()
+    spec.transaction.__enter__()
     assert hasattr(spec, "end_transaction")
     with pytest.raises(errors.Invalid, match="nest"):
-        spec.start_transaction()
+        spec.transaction.__enter__()
     spec.touch(f"{home}/f")
     assert client.listdir(home) == []
     assert spec.end_transaction() is None and client.listdir(home) == ["f"]
@@ -321,7 +296,7 @@ def test_a_wrapper_of_ones_own_may_keep_its_transaction_for_its_next_block(clien
 
         def __enter__(self):
             if not self.blocks:
-                spec.start_transaction()
+                spec.transaction.__enter__()
 
         def __exit__(self, *_):
             self.blocks += 1
@@ -354,7 +329,7 @@ def test_a_transaction_lasts_though_its_stacks_guard_has_let_go(client, home):
 def test_a_transaction_may_outlast_the_generator_that_began_it(client, home):
     @contextlib.contextmanager
     def begun():
-        spec.start_transaction()
+        spec.transaction.__enter__()
         yield
 
     spec = fsspec.filesystem("pactfs")
