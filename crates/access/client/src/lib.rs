@@ -102,3 +102,4 @@ pub use txn::driver::CommitCheck;
 pub use txn::file_pins::ChangedFiles;
 pub use txn::named_cluster::{check_joinable, check_script_names_no_other_cluster};
 pub use txn::run_fence::{RUN_VARIABLE, TROUBLE_VARIABLE, report_last_error, reported_trouble, run_fence};
+pub use txn::waits::WaitMeter;

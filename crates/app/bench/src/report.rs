@@ -66,7 +66,7 @@ impl Latencies {
         self.quantile_s(1.0)
     }
 
-    fn quantile_s(&self, share: f64) -> f64 {
+    pub fn quantile_s(&self, share: f64) -> f64 {
         let mut times = self.0.lock();
         times.sort_unstable();
         let rank = (times.len() as f64 * share).ceil() as usize;

@@ -73,6 +73,8 @@ struct ChannelDialer {
     network: Arc<dyn Network>,
     addr: String,
     role: Role,
+    /// Whether its connections stay open however long they are idle.
+    is_standing: Arc<AtomicBool>,
     current: Mutex<Option<(Arc<DialedConnection>, Task)>>,
 }
 
@@ -102,12 +104,24 @@ impl<P: Protocol> Channel<P> {
     /// A channel to the server at `addr`, which must prove that it has `role`.
     pub fn new(host: &Host, network: &Arc<dyn Network>, addr: impl Into<String>, role: Role) -> Self {
         let (host, network) = (host.clone(), network.clone());
-        let dialer = ChannelDialer { host, network, addr: addr.into(), role, current: Mutex::new(None) };
+        let (is_standing, current) = Default::default();
+        let dialer = ChannelDialer { host, network, addr: addr.into(), role, is_standing, current };
         Self { dialer: Arc::new(dialer), protocol: PhantomData }
     }
 
     pub fn addr(&self) -> &str {
         &self.dialer.addr
+    }
+
+    /// Begins to dial, unless it has a connection. From now on none is closed for being idle.
+    pub fn stand_by(&self) {
+        self.dialer.is_standing.store(true, Ordering::Relaxed);
+        self.dialer.current.lock().get_or_insert_with(|| self.dialer.dial());
+    }
+
+    /// Whether it is still waiting for its connection to be made.
+    pub fn is_dialing(&self) -> bool {
+        self.dialer.current.lock().as_ref().is_some_and(|(line, _)| line.calls.lock().connected_at.is_none())
     }
 
     /// Whether a call would find a connection that is open, or being dialed.
@@ -295,6 +309,7 @@ impl ChannelDialer {
         let line = Arc::new(DialedConnection { dialed: dialed.shared(), calls: Mutex::default() });
         let (host, connecting, role) = (self.host.clone(), self.network.connect(&self.addr), self.role);
         let (dialer, served, time_max) = (Arc::downgrade(self), line.clone(), self.network.dial_time_max());
+        let is_standing = self.is_standing.clone();
         let task = self.host.spawn(async move {
             let connected = match host.timeout(time_max, connecting).await {
                 Ok(Ok(connection)) if connection.peer.role == role => Ok(connection),
@@ -306,7 +321,7 @@ impl ChannelDialer {
                 Ok(connection) => {
                     served.connected(host.now(), &connection);
                     _ = report.send(Ok((connection.sender.clone(), connection.format)));
-                    served.deliver_answers(&host, connection).await;
+                    served.deliver_answers(&host, connection, &is_standing).await;
                 }
                 Err(failure) => _ = report.send(Err(failure)),
             }
@@ -334,9 +349,10 @@ impl DialedConnection {
     fn connected(&self, now: pactfs_host::Instant, connection: &Connection) {
         let mut calls = self.calls.lock();
         (calls.connected_at, calls.detects_cuts) = (Some(now), connection.detects_cuts);
+        connection.sender.set_resting(calls.urgent == 0);
     }
 
-    async fn deliver_answers(&self, host: &Host, mut connection: Connection) {
+    async fn deliver_answers(&self, host: &Host, mut connection: Connection, is_standing: &AtomicBool) {
         let (mut idle_check, mut made_before, mut kept) = (host.sleep(IDLE_TIME), 0, None);
         loop {
             tokio::select! {
@@ -354,6 +370,7 @@ impl DialedConnection {
                 () = &mut idle_check => {
                     let mut calls = self.calls.lock();
                     let is_idle = calls.made == made_before && calls.waiting.is_empty();
+                    let is_idle = is_idle && !is_standing.load(Ordering::Relaxed);
                     let was_kept = kept.take().is_some();
                     if is_idle && !was_kept && calls.detects_cuts {
                         kept = KEPT_CONNECTIONS.try_acquire().ok();

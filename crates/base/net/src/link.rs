@@ -40,6 +40,8 @@ const AWAIT_REIGN_TIME_MAX: Duration = Duration::from_secs(10);
 const OUTAGE_NOTICE: Duration = Duration::from_secs(10);
 /// How often such a link asks a coordinator that serves it nothing whether that is an outage.
 const OUTAGE_INQUIRY_GAP: Duration = Duration::from_secs(3);
+/// How often a link that [stands by](CoordinatorLink::stand_by) dials the namenodes to which it has no connection.
+const STAND_BY_GAP: Duration = Duration::from_secs(15);
 /// Where the back-off begins: at up to 16 ms.
 const BACKOFF_START: u32 = 4;
 
@@ -352,6 +354,17 @@ impl CoordinatorLink {
     /// For calls that any namenode can take.
     pub fn channel_to(&self, name: NodeName) -> Option<Channel<CoordinatorProtocol>> {
         Some(self.0.route_by_name(name)?.channels[CallPriority::Ordinary as usize].clone())
+    }
+
+    /// Keeps a connection open to every namenode, also in the vital lane if `renews`. A cluster's thousand nodes would otherwise
+    /// all shake hands with a new coordinator at once, on the threads that it needs to take over.
+    pub async fn stand_by(self, renews: bool) {
+        loop {
+            for route in self.namenodes().into_iter().filter_map(|name| self.0.route_by_name(name)) {
+                route.channels[..1 + usize::from(renews)].iter().for_each(Channel::stand_by);
+            }
+            self.0.host.sleep(STAND_BY_GAP).await;
+        }
     }
 
     /// The last coordinator heard of.

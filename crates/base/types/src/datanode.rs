@@ -209,6 +209,9 @@ pub struct BlockRange {
     pub reads_on: bool,
     /// The datanode to which the reader would send a `GetRouted` instead. Only with this can it be refused as `Crowded`.
     pub relay: Option<NodeName>,
+    /// Only these bytes of the range are wanted, which are no more than a chunk has. They come uncompressed, as if they were one
+    /// chunk, with a sum that the datanode makes once it has checked the writer's.
+    pub excerpt: Option<std::ops::Range<u32>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -312,6 +315,8 @@ pub struct DatanodeInfo {
     pub host: String,
     /// Its machine's.
     pub rack: String,
+    /// A block's first copy is on its writer's machine, and the others mostly on datanodes of the same group.
+    pub placement_group: u64,
     /// The other rack that the datanode itself names, if it does. It then takes no copies.
     pub disputed_rack: Option<String>,
     pub live: bool,

@@ -133,6 +133,23 @@ pub enum CallKind {
     Other,
 }
 
+/// What one transaction has waited for, as its client saw it. Waits that overlapped each count in full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TxnWaits {
+    /// Its requests to the coordinator before the commit, including those that located reads.
+    pub steps: u64,
+    pub step_us: u64,
+    /// Its reads of bytes, from the call to the answer.
+    pub reads: u64,
+    pub read_us: u64,
+    /// At the commit, for the datanodes to sync its last blocks.
+    pub store_us: u64,
+    /// Then for the coordinator's decision.
+    pub decision_us: u64,
+    /// And then for a datanode to record that decision.
+    pub witness_us: u64,
+}
+
 /// The state of a namenode's audit log. It counts accesses, since the namenode started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Auditing {

@@ -223,8 +223,14 @@ impl Fetcher {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
-        let request =
-            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: bytes >= PART_BYTES, relay: None }]);
+        let request = Request::Get(vec![BlockRange {
+            permit,
+            offset,
+            bytes,
+            reads_on: bytes >= PART_BYTES,
+            relay: None,
+            excerpt: None,
+        }]);
         let (response, body) = self.peers.call(addr, &request, Bytes::new()).await?;
         let table = match response {
             Response::Ranges { tables: mut results, .. } if results.len() == 1 => results.remove(0)?,

@@ -118,6 +118,7 @@ impl Reporter {
         let (events, mut inbox) = mpsc::channel(64);
         let (host, store) = (self.host.clone(), self.store.clone());
         let outbox = NewsOutbox::new(store.clone());
+        let _standing_by = host.spawn(self.link.clone().stand_by(false));
         let mut reporting = Reporting {
             node: self,
             outbox,

@@ -220,7 +220,8 @@ impl BlockService {
             let admit = |range: &BlockRange| self.gate.admit_read(range, bearer, self.host.now());
             let admitted =
                 admit(range).and_then(|it| if it.block == block.id { Ok(it) } else { Err(Refusal::BadTicket) });
-            let is_ticketed = |ahead: &u32| admit(&BlockRange { bytes: range.bytes + ahead, ..range.clone() }).is_ok();
+            let is_ticketed =
+                |ahead: &u32| admit(&BlockRange { bytes: range.bytes + ahead, excerpt: None, ..range.clone() }).is_ok();
             let ahead = Some(ahead_left.min(*ahead_bytes)).filter(|&ahead| ahead > 0).filter(is_ticketed).unwrap_or(0);
             ahead_left -= ahead;
             let range = admitted.as_ref().map(|it| it.range.clone()).map_err(Refusal::clone);

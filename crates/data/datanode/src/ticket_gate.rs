@@ -172,6 +172,10 @@ impl TicketGate {
 
     /// What `bearer` may see of a range that it asks for.
     pub fn admit_read(&self, asked: &BlockRange, bearer: Bearer, now: Instant) -> Result<Admitted, Refusal> {
+        self.admit_chunks(asked, bearer, now)?.cut_to(asked.excerpt.clone())
+    }
+
+    fn admit_chunks(&self, asked: &BlockRange, bearer: Bearer, now: Instant) -> Result<Admitted, Refusal> {
         let range = asked.offset..asked.offset.saturating_add(asked.bytes);
         let tickets = match &asked.permit {
             ReadPermit::Reader(tickets) => tickets,

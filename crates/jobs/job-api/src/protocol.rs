@@ -520,6 +520,7 @@ pub struct Ending {
     #[serde(with = "Since::<2>")]
     pub committing: Option<Duration>,
     pub usage: CommandUsage,
+    pub waits: pactfs_types::figures::TxnWaits,
     pub stderr: String,
     pub stderr_lines: u64,
     /// Whether it has stored [a log](crate::kept_logs).
@@ -530,8 +531,8 @@ pub struct Ending {
 impl Ending {
     /// Of an attempt of which no more is known.
     pub fn bare(verdict: AttemptVerdict) -> Self {
-        let (duration, committing, usage, stderr, stderr_lines, has_log) = Default::default();
-        Self { verdict, duration, committing, usage, stderr, stderr_lines, has_log }
+        let (duration, committing, usage, waits, stderr, stderr_lines, has_log) = Default::default();
+        Self { verdict, duration, committing, usage, waits, stderr, stderr_lines, has_log }
     }
 }
 

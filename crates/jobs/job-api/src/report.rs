@@ -230,6 +230,9 @@ pub struct AttemptReport {
     /// Names the folder of its [whole stderr and kept files](crate::kept_logs), if it has one.
     #[serde(default, with = "Since::<4>")]
     pub log: Option<String>,
+    /// What its transaction waited for.
+    #[serde(default, with = "Since::<8>")]
+    pub waits: pactfs_types::figures::TxnWaits,
 }
 
 impl AttemptReport {

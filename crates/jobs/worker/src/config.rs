@@ -51,6 +51,8 @@ pub struct WorkerConfig {
     pub grace: Duration,
     /// How long attempts wait for a worker that has gone to be started again.
     pub restart_grace: Duration,
+    /// How many connections to datanodes it opens before any task needs them, and keeps.
+    pub standing_connections: usize,
 }
 
 impl WorkerConfig {
@@ -73,6 +75,7 @@ impl WorkerConfig {
             timeout: Options::default().timeout,
             grace: SchedulerTimeouts::default().worker_grace,
             restart_grace: Duration::from_secs(60),
+            standing_connections: 0,
             task_processes: Self::TASK_PROCESSES,
             task_scratch_bytes: None,
             machine_folders: Vec::new(),

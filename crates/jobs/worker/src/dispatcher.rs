@@ -56,6 +56,7 @@ impl OrderDispatcher {
     /// Enrols, follows the scheduler's orders until contact is lost, and enrols again, until it is drained.
     pub async fn work(mut self, link: Arc<SchedulerLink>, config: WorkerConfig) {
         let (context, pulse) = (self.context.clone(), self.pulse.clone());
+        let _dialing = self.client.keep_connections(config.standing_connections);
         if let Some(scripts) = &self.scripts
             && let Err(why) = scripts.try_mounting().await
         {

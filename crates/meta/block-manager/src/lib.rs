@@ -410,13 +410,19 @@ impl BlockManager {
 
     pub fn datanodes(&self) -> Vec<DatanodeInfo> {
         let registry = self.registry.read();
-        registry.all().map(|datanode| datanode.describe(self.copier.is_busy(datanode.name))).collect()
+        registry
+            .all()
+            .map(|datanode| registry.describe(datanode, placement::GROUP_HOSTS_MIN, self.copier.is_busy(datanode.name)))
+            .collect()
     }
 
     /// Those of [`Self::datanodes`] that have these names, for a reader. It is not told which are fetching.
     pub fn describe(&self, names: &[NodeName]) -> Vec<DatanodeInfo> {
         let registry = self.registry.read();
-        names.iter().filter_map(|&name| Some(registry.get(name)?.describe(false))).collect()
+        names
+            .iter()
+            .filter_map(|&name| Some(registry.describe(registry.get(name)?, placement::GROUP_HOSTS_MIN, false)))
+            .collect()
     }
 
     pub fn sick_datanodes(&self) -> Vec<(NodeName, Sickness)> {

@@ -271,6 +271,11 @@ impl DiskReserve {
         self.measure_among(leadership, |name| leadership.hears(name)).await;
     }
 
+    /// Dials the other namenodes now, so that a takeover does not wait for that.
+    pub fn stand_by(&self, namenodes: &[NamenodeAddress]) {
+        namenodes.iter().filter(|it| it.name != self.me).for_each(|other| self.namenodes.channel_to(other).stand_by());
+    }
+
     /// Call this before a reign serves, since only a coordinator keeps its figures up to date.
     pub async fn measure_members(&self, leadership: &Leadership) {
         self.measure_among(leadership, |name| leadership.hears(name) && leadership.members().contains(&name)).await;

@@ -24,8 +24,11 @@ impl NamenodeChannels {
 
     /// `None` if it refuses, or does not answer in time.
     pub async fn ask(&self, namenode: &NamenodeAddress, request: &Request, timeout: Duration) -> Option<Response> {
+        self.channel_to(namenode).call(request, timeout).await.ok()?.ok()
+    }
+
+    pub fn channel_to(&self, namenode: &NamenodeAddress) -> Channel<CoordinatorProtocol> {
         let new = || Channel::new(&self.host, &self.network, &namenode.addr, Role::Namenode);
-        let channel = self.channels.lock().entry(namenode.name).or_insert_with(new).clone();
-        channel.call(request, timeout).await.ok()?.ok()
+        self.channels.lock().entry(namenode.name).or_insert_with(new).clone()
     }
 }

@@ -71,6 +71,16 @@ impl Client {
         Self::of(Login::new(DataPlane::new(ClusterLink::new(host, network, roster, options)), None))
     }
 
+    /// Dials the namenodes and makes up to `count` connections to datanodes in the background, and keeps those open until the
+    /// result is dropped. A process that lives long and makes short reads of many files then never waits for a handshake.
+    pub fn keep_connections(&self, count: usize) -> pactfs_host::Task {
+        let cluster = self.login.cluster.clone();
+        self.login
+            .cluster
+            .host
+            .spawn(async move { match crate::link::standing::keep_connections(&cluster, count).await {} })
+    }
+
     /// A client with `user`'s rights that shares this one's connections and budgets. Only schedulers and
     /// administrators may do this. Keep the result: each has its own session, which costs a commit to open and ends
     /// when it is dropped.

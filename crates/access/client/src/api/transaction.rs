@@ -20,6 +20,7 @@ use crate::data::pending_step::PendingStep;
 use crate::join::courier::Courier;
 use crate::join::sharing::Sharing;
 use crate::txn::owned::OwnedTxn;
+use crate::txn::waits::WaitMeter;
 
 /// Runs a courier's command on these files. Dropping the courier unused leaves the command to the whole program.
 pub type Commands = Arc<dyn Fn(Courier, Files) -> BoxFuture<'static, ()> + Send + Sync>;
@@ -47,6 +48,16 @@ impl Transaction {
     /// The position that it reads at, once a request has been answered.
     pub fn snapshot(&self) -> Option<Position> {
         self.owned.driver.snapshot()
+    }
+
+    /// Tells what it has waited for, also after it has ended.
+    pub fn wait_meter(&self) -> WaitMeter {
+        self.owned.driver.waits.clone()
+    }
+
+    /// Says that it is about to store bytes, so that their tickets can be fetched meanwhile.
+    pub fn expect_bytes(&self) {
+        self.owned.driver.blocks.prefetch_ticket();
     }
 
     /// Takes its snapshot now, if it has none.

@@ -9,8 +9,8 @@
 //! A span that a [crowd](super::crowds) wants goes to a relay instead. If the relays fail, the holders decide what becomes of it.
 //!
 //! No byte is returned before its chunk's checksum has been verified. The writer made that checksum, unless our tickets
-//! cover only part of the chunk. In that case the datanode verifies the writer's, blanks the bytes that we may not see,
-//! and makes a new one. A chunk that passes its checksum and yet does not decompress is the same in every copy, so no
+//! cover only part of the chunk, or we ask for a short *excerpt* of it. Then the datanode verifies the writer's, blanks the
+//! bytes that we may not see, and makes a new one. A chunk that passes its checksum and yet does not decompress is the same in every copy, so no
 //! other copy is tried.
 
 use std::collections::{BTreeMap, HashMap};
@@ -49,6 +49,8 @@ const REQUEST_WORTH_BYTES: usize = 256 << 10;
 /// A datanode that has just been slow counts as if it had this much more backlog: all that one stream asks for at once.
 const LAG_WORTH_BYTES: u64 = 16 << 20;
 const SHORT_READ_BYTES_MAX: usize = routes::SHORT_READ_BYTES_MAX as usize;
+/// A longer excerpt might be larger than its chunk is when compressed.
+const EXCERPT_BYTES_MAX: usize = checksum::CHUNK_BYTES as usize / 4;
 
 /// Where a block's copies are, and our right to read them.
 pub struct BlockSource {
@@ -175,7 +177,7 @@ async fn fetch_all(
     let is_small = wants.iter().map(|want| want.range.len()).sum::<usize>() <= SMALL_BLOCK_BYTES_MAX as usize;
     cluster.datanodes.learn_for_read(&names, is_small, cluster.deadline()).await?;
     let (now, relays) = (cluster.host.now(), cluster.datanodes.relays());
-    let spans = cover(sources, wants).into_iter().map(|want| {
+    let spans = cover(sources, wants).into_iter().map(|(want, needed)| {
         let mut untried: Vec<_> =
             sources[&want.block].datanodes.iter().filter_map(|&name| cluster.datanodes.peer(name)).collect();
         let turn = cluster.host.random() as usize % untried.len().max(1);
@@ -202,6 +204,7 @@ async fn fetch_all(
             },
             permit: sources[&want.block].permit_for(&want.range),
             unlikely: sources[&want.block].unlikely.clone(),
+            excerpt: Some(needed).filter(|it| it.len() <= EXCERPT_BYTES_MAX && it.len() < want.range.len()),
             want,
             untried,
             decoders,
@@ -245,7 +248,7 @@ async fn decompress(codec: &Codec, spans: Vec<ChunkSpan>) -> Vec<Fetched> {
     let stored = spans.iter().filter_map(|span| span.result.clone().ok()).collect();
     let mut decompressed = codec.decompress(stored).await.into_iter();
     let mut next = |_| decompressed.next().expect("one result for each span").ok_or(BlockMiss::NoGoodCopy);
-    spans.into_iter().map(|span| (span.want, span.result.and_then(&mut next))).collect()
+    spans.into_iter().map(|span| (span.sent(), span.result.and_then(&mut next))).collect()
 }
 
 fn cut_out(spans: &[Fetched], WantedRange { block, range }: &WantedRange) -> Result<Vec<Bytes>, BlockMiss> {
@@ -267,25 +270,28 @@ pub fn spans_of(Range { mut start, end }: Range<u32>) -> impl Iterator<Item = Ra
     })
 }
 
-/// The fewest spans of whole chunks that hold all the wants, in order.
-fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec<WantedRange> {
+/// The fewest spans of whole chunks that hold all the wants, in order. With each comes the range from its first wanted byte to its last.
+fn cover(sources: &BTreeMap<BlockId, BlockSource>, wants: &[WantedRange]) -> Vec<(WantedRange, Range<u32>)> {
     let mut pieces = Vec::with_capacity(wants.len());
     for &WantedRange { block, ref range } in wants {
         let chunks = checksum::whole_chunks(range.clone(), sources[&block].bytes);
+        let piece = |span: Range<u32>| {
+            let needed = range.start.max(span.start)..range.end.min(span.end);
+            (WantedRange { block, range: span }, needed)
+        };
         if sources[&block].fragments.is_empty() {
-            pieces.extend(spans_of(chunks).map(|range| WantedRange { block, range }));
+            pieces.extend(spans_of(chunks).map(piece));
         } else {
-            let spans = cut_at_fragments(chunks, sources[&block].bytes).flat_map(|(_, part)| spans_of(part));
-            pieces.extend(spans.map(|range| WantedRange { block, range }));
+            pieces.extend(cut_at_fragments(chunks, sources[&block].bytes).flat_map(|(_, it)| spans_of(it)).map(piece));
         }
     }
-    pieces.sort_unstable_by_key(|piece| (piece.block, piece.range.start));
-    pieces.dedup_by(|next, span| {
+    pieces.sort_unstable_by_key(|(piece, needed)| (piece.block, needed.start));
+    pieces.dedup_by(|(next, next_needed), (span, needed)| {
         let cell = |offset| (offset / SPAN_BYTES_MAX, sources[&span.block].fragment_start(offset));
         let same_cell = next.block == span.block && cell(next.range.start) == cell(span.range.start);
         let joins = same_cell && next.range.start <= span.range.end;
         if joins {
-            span.range.end = span.range.end.max(next.range.end);
+            (span.range.end, needed.end) = (span.range.end.max(next.range.end), needed.end.max(next_needed.end));
         }
         joins
     });
@@ -304,6 +310,8 @@ struct BlockFetch<'a> {
 
 struct ChunkSpan {
     want: WantedRange,
+    /// See [`BlockRange::excerpt`].
+    excerpt: Option<Range<u32>>,
     in_run: Option<InRun>,
     /// Set for as long as it could be routed.
     routing: Option<Routing>,
@@ -337,6 +345,11 @@ impl Routing {
 }
 
 impl ChunkSpan {
+    /// What its datanode sends.
+    fn sent(&self) -> WantedRange {
+        WantedRange { block: self.want.block, range: self.excerpt.as_ref().unwrap_or(&self.want.range).clone() }
+    }
+
     fn is_last_resort(&self, peer: &Arc<DatanodePeer>) -> bool {
         self.unlikely.contains(&peer.name) || peer.is_suspect()
     }
@@ -365,6 +378,7 @@ impl ChunkSpan {
             bytes: range.len() as u32,
             reads_on: self.in_run.is_some_and(|it| it.reads_on),
             relay: routing.map(|routing| routing.first_relay),
+            excerpt: self.excerpt.clone(),
         }
     }
 
@@ -510,7 +524,7 @@ impl BlockFetch<'_> {
         let Ok((Response::Routed(results), mut body)) = answer else { return };
         for (&index, result) in spans.iter().zip(results) {
             let span = &mut self.spans[index];
-            let WantedRange { block, range } = &span.want;
+            let WantedRange { block, range } = &span.sent();
             if matches!(result, Err(Refusal::NotReady | Refusal::Busy)) {
                 continue;
             }
@@ -543,7 +557,7 @@ impl BlockFetch<'_> {
         };
         for (place, &index) in spans.iter().enumerate() {
             let span = &mut self.spans[index];
-            let WantedRange { block, range } = &span.want;
+            let WantedRange { block, range } = &span.sent();
             let result = match ranges.as_ref().map(|ranges| &ranges[place]) {
                 Ok(Ok(table)) => {
                     let stored = body.split_to(checksum::stored_bytes(table).min(body.len()));

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::errors::{link_error, unexpected};
 use super::paces::Paces;
-use super::peer::DatanodePeer;
+use super::peer::{DataLane, DatanodePeer};
 use crate::config::Options;
 
 /// An older directory is refreshed in the background when it is next used.
@@ -41,6 +41,8 @@ pub struct Datanodes {
 struct Directory {
     peers: BTreeMap<NodeName, Arc<DatanodePeer>>,
     down: BTreeSet<NodeName>,
+    /// Those that get the copies of our blocks.
+    own_group: BTreeSet<NodeName>,
     /// See [`Datanodes::relays`].
     relays: Vec<NodeName>,
     several_racks: bool,
@@ -70,6 +72,18 @@ impl Datanodes {
     pub fn relays(&self) -> Vec<Arc<DatanodePeer>> {
         let directory = self.directory.lock();
         directory.relays.iter().filter_map(|name| directory.peers.get(name).cloned()).collect()
+    }
+
+    /// The connections that reads and writes may need, with the busiest first: those within our group. Each machine begins the
+    /// others at a place of its own, so that all do not dial one datanode at once.
+    pub fn connections(&self, start: u64) -> Vec<(Arc<DatanodePeer>, DataLane)> {
+        let directory = self.directory.lock();
+        let live = directory.peers.values().filter(|peer| !directory.down.contains(&peer.name));
+        let (own, mut others): (Vec<_>, Vec<_>) = live.partition(|peer| directory.own_group.contains(&peer.name));
+        let first = (start % others.len().max(1) as u64) as usize;
+        others.rotate_left(first);
+        let own = own.into_iter().flat_map(|peer| [DataLane::Read, DataLane::Write].map(|lane| (peer.clone(), lane)));
+        own.chain(others.into_iter().map(|peer| (peer.clone(), DataLane::Read))).collect()
     }
 
     pub fn suspects(&self) -> Vec<NodeName> {
@@ -157,9 +171,12 @@ impl Datanodes {
         let several_hosts = in_service().map(|info| &info.host).collect::<BTreeSet<_>>().len() > 1;
         let relays = self.options.near.as_ref().map_or_else(Vec::new, |machine| relays_of(machine, &listed));
         let down = listed.iter().filter(|it| !it.live).map(|it| it.name).collect();
+        let group = listed.iter().find(|it| Some(&it.host) == self.options.near.as_ref()).map(|it| it.placement_group);
+        let own_group = listed.iter().filter(|it| Some(it.placement_group) == group).map(|it| it.name).collect();
         let mut directory = self.directory.lock();
         let peers = listed.into_iter().map(|info| self.peer_for(&directory, info)).collect();
-        *directory = Directory { peers, down, relays, several_racks, several_hosts, asked_at, is_whole: true };
+        *directory =
+            Directory { peers, down, own_group, relays, several_racks, several_hosts, asked_at, is_whole: true };
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 //! | `cluster` | requests to the coordinator and the other namenodes |
 //! | `datanodes` | the directory of datanodes |
 //! | `peer` | calls to one datanode, and its failure detector |
+//! | `standing` | dialing datanodes before they are needed |
 //! | `paces` | telling a datanode's slow link from our own |
 //! | `intake` | whether our reads fill our own link |
 //! | `latencies` | which datanodes answer short reads late |
@@ -25,4 +26,5 @@ pub mod members;
 pub mod paces;
 pub mod peer;
 pub mod retry;
+pub mod standing;
 pub mod witnesses;

@@ -155,6 +155,16 @@ impl DatanodePeer {
         self.channels[lane as usize].is_dialed()
     }
 
+    /// Opens the connection of `lane` for good. A failure raises no suspicion, since the datanode may be just starting.
+    pub async fn stand_by(&self, lane: DataLane) {
+        let channel = &self.channels[lane as usize];
+        let was_dialed = channel.is_dialed();
+        channel.stand_by();
+        if !was_dialed {
+            _ = channel.call(&Request::Get(Vec::new()), self.options.datanode_timeout).await;
+        }
+    }
+
     pub fn has_answered_since(&self, lane: DataLane, since: Instant) -> bool {
         self.health.lock().last_answer[lane as usize] >= since
     }
@@ -518,7 +528,12 @@ impl DatanodePeer {
     async fn leaves_a_probe_waiting(self: &Arc<Self>) {
         let patience = self.options.short_read_patience;
         loop {
+            let began = self.host.now();
             self.host.sleep(patience).await;
+            // A handshake waits for no disk, so it is a probe already.
+            if self.channels[DataLane::Read as usize].is_dialing() && self.host.now() - began < patience * 5 / 4 {
+                return;
+            }
             // The probe runs to its end even if the read does not, so that later reads can avoid the datanode.
             let (peer, (alive, is_alive)) = (self.clone(), oneshot::channel());
             self.host.detach(async move {

@@ -25,6 +25,7 @@ use tokio::sync::Notify;
 use super::deferred_writes::{DeferredWrites, Prediction};
 use super::footprint::WriteFootprint;
 use super::request_log::RequestLog;
+use super::waits::WaitMeter;
 use crate::data::locations::Locations;
 use crate::data::maps::TxnMaps;
 use crate::data::own_blocks::{BlockNeed, OwnBlocks, StreamPlace};
@@ -65,6 +66,7 @@ pub struct Driver {
     /// What a worker shows with its steps and its side reads.
     pub warrant: Option<Warrant>,
     pub maps: TxnMaps,
+    pub waits: WaitMeter,
     /// Only a reader uses these, since all of a region counts as read.
     pub locations: Locations,
     /// That of its login, if that has one.
@@ -124,8 +126,8 @@ impl Driver {
         warrant: Option<Warrant>,
         on_end: impl Fn() + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let id = blocks.txn;
-        let idle_log = Some(RequestLog::new(id, start, blocks.tickets.token));
+        let (id, waits) = (blocks.txn, WaitMeter::default());
+        let idle_log = Some(RequestLog::new(id, start, blocks.tickets.token, waits.clone()));
         let state = State {
             phase: TxnPhase::Open,
             first_sent_in: None,
@@ -149,6 +151,7 @@ impl Driver {
             blocks,
             warrant,
             maps: TxnMaps::default(),
+            waits,
             locations: Locations::new(MISSES_BEFORE_LOCATING),
             commit_check: OnceLock::new(),
             on_end: Box::new(on_end),

@@ -26,3 +26,4 @@ pub mod request_log;
 pub mod run_fence;
 pub mod session;
 pub mod short_read;
+pub mod waits;

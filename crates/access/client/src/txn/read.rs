@@ -55,6 +55,8 @@ impl Locator for Arc<Driver> {
 
 /// As [`locate_and_fetch`], but a short read may spare the coordinator.
 pub async fn read_round(driver: &Arc<Driver>, ranges: &[FileRange]) -> Result<Vec<Result<Portion>>> {
+    driver.waits.count(|it| &mut it.reads);
+    let _waiting = driver.waits.begin(&driver.cluster.host, |it| &mut it.read_us);
     if let [range] = ranges
         && let Some(portion) = try_short_read(driver, range).await.map_err(|error| driver.met_reading(error))?
     {

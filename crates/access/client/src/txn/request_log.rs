@@ -20,6 +20,7 @@ use pactfs_types::ticket::{Receipt, Signed, WriteTicket};
 use pactfs_types::tokens::Token;
 use pactfs_types::{Error, Format, Formats, TxnId};
 
+use super::waits::WaitMeter;
 use crate::link::cluster::ClusterLink;
 use crate::link::errors::{link_error, unexpected};
 use crate::link::witnesses::leave_mark;
@@ -40,6 +41,7 @@ pub struct RequestLog {
     encoded: Vec<u8>,
     pub never_commits: bool,
     commit_possibly_sent: bool,
+    waits: WaitMeter,
 }
 
 #[derive(Clone, Default)]
@@ -74,7 +76,7 @@ pub enum ExecuteFailure {
 }
 
 impl RequestLog {
-    pub fn new(txn: TxnId, start: Start, token: Option<Token>) -> Self {
+    pub fn new(txn: TxnId, start: Start, token: Option<Token>, waits: WaitMeter) -> Self {
         Self {
             txn,
             start,
@@ -84,6 +86,7 @@ impl RequestLog {
             encoded: Vec::new(),
             never_commits: false,
             commit_possibly_sent: false,
+            waits,
         }
     }
 
@@ -149,7 +152,13 @@ impl RequestLog {
                 tickets: tickets.clone().filter(|_| number == newest).map(Box::new),
                 token: self.token,
             });
+            if !commit {
+                self.waits.count(|it| &mut it.steps);
+            }
+            let waiting =
+                self.waits.begin(&cluster.host, if commit { |it| &mut it.decision_us } else { |it| &mut it.step_us });
             let answer = cluster.coordinator.call(&request, deadline).await;
+            drop(waiting);
             self.commit_possibly_sent |= commit && !matches!(answer, Err(LinkError::NotSent(_)));
             let executed = match answer {
                 Ok((answered_in, Response::Executed(executed))) => {
@@ -172,6 +181,7 @@ impl RequestLog {
             let (grant, reply) = match executed {
                 Executed::Committed { results, mark } => {
                     if let Some(mark) = mark {
+                        let _waiting = self.waits.begin(&cluster.host, |it| &mut it.witness_us);
                         leave_mark(cluster, *mark, &entry.receipts).await;
                     }
                     return Ok(ExecuteReply::Committed(results));

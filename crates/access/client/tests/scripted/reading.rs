@@ -181,3 +181,23 @@ async fn a_client_fetches_the_list_of_datanodes_for_a_write_and_not_for_a_small_
     stage.client.put(&path("/b"), data).await.unwrap();
     assert_eq!(stage.world().lists_fetched, 1);
 }
+
+#[tokio::test]
+async fn a_short_read_asks_for_no_more_than_its_bytes_and_checks_them() {
+    let (stage, data) = (Stage::new("aa", patient()), noise(BLOCK_BYTES));
+    stage.client.put(&path("/a"), data.clone()).await.unwrap();
+    stage.world().disks[0].mood = Mood::Rotten;
+    for range in [5..69, 32_000..33_000, BLOCK_BYTES - 1..BLOCK_BYTES] {
+        let read = stage.client.read_range(&path("/a"), range.start as u64, range.len() as u64).await.unwrap();
+        assert_eq!(read, data[range.clone()]);
+        assert_eq!(stage.world().disks[1].served.pop().unwrap().excerpt, Some(range.start as u32..range.end as u32));
+    }
+}
+
+#[tokio::test]
+async fn standing_connections_are_opened_before_any_read_and_no_more_than_were_asked_for() {
+    let stage = Stage::new("abcd", Options { near: Some("nowhere".into()), ..patient() });
+    let _keeping = stage.client.keep_connections(3);
+    stage.until(|world| world.lists_fetched >= 2 && world.disks.iter().filter(|it| it.probes > 0).count() >= 3).await;
+    assert_eq!(stage.world().disks.iter().filter(|disk| disk.probes > 0).count(), 3);
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_client::{Client, Options};
+use pactfs_compression::StoredChunks;
 use pactfs_host::{Host, Network, Task};
 use pactfs_net::{Authority, Call, Reply, TlsNetwork, serve};
 use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
@@ -66,6 +67,7 @@ pub struct Disk {
     pub incarnation: u64,
     pub blocks: BTreeMap<BlockId, Stored>,
     pub gets: usize,
+    pub probes: usize,
     pub refused: BTreeSet<BlockId>,
     /// How to refuse the next reads of each block, last first.
     pub read_refusals: BTreeMap<BlockId, Vec<datanode::Refusal>>,
@@ -150,6 +152,7 @@ impl Stage {
                 addr: listener.addr(),
                 host: rack.into(),
                 rack: rack.into(),
+                placement_group: 0,
                 disputed_rack: None,
                 live: true,
                 draining: false,
@@ -214,6 +217,7 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
     }
     match mood {
         _ if mood != Mood::Paused && matches!(&call.request, datanode::Request::Get(none) if none.is_empty()) => {
+            world.lock().disks[place].probes += 1;
             return Reply::new(Ok(datanode::Response::Ranges {
                 tables: Vec::new(),
                 is_sick,
@@ -298,10 +302,18 @@ impl Disk {
             self.served.push(range.clone());
             let stored = self.blocks.get(&block).ok_or(datanode::Refusal::NoCopy)?;
             let (before, rest) = stored.table.split_at((range.offset / CHUNK_BYTES) as usize);
-            let table = &rest[..range.bytes.div_ceil(CHUNK_BYTES) as usize];
-            body.extend_from_slice(&stored.body[checksum::stored_bytes(before)..][..checksum::stored_bytes(table)]);
+            let mut table = rest[..range.bytes.div_ceil(CHUNK_BYTES) as usize].to_vec();
+            let mut sent = stored.body[checksum::stored_bytes(before)..][..checksum::stored_bytes(&table)].to_vec();
+            if let Some(excerpt) = &range.excerpt {
+                let chunks =
+                    StoredChunks::verified(block, range.offset..range.offset + range.bytes, table, sent.into());
+                let written = chunks.and_then(|it| it.decompress()).ok_or(datanode::Refusal::Corrupt)?;
+                sent = written[(excerpt.start - range.offset) as usize..][..excerpt.len()].to_vec();
+                table = vec![checksum::Chunk::of(block, excerpt.start / CHUNK_BYTES, &sent)];
+            }
+            body.extend(sent);
             *body.last_mut().unwrap() ^= u8::from(self.mood == Mood::Rotten);
-            Ok(table.to_vec())
+            Ok(table)
         });
         Reply::with_body(
             Ok(datanode::Response::Ranges {

@@ -46,6 +46,8 @@ pub struct BackgroundLoad {
     sightings: Mutex<FxHashMap<String, Option<OutputListing>>>,
     over: AtomicBool,
     analyst_waits: Latencies,
+    /// Those of stats, listings and reads.
+    analyst_waits_by_kind: [Latencies; 3],
     write_waits: Latencies,
     commit_waits: Latencies,
     small_job_waits: Latencies,
@@ -95,6 +97,7 @@ impl BackgroundLoad {
             sightings: Mutex::new(plan.jobs.iter().map(|job| (job.name.clone(), None)).collect()),
             over: AtomicBool::new(false),
             analyst_waits: Latencies::default(),
+            analyst_waits_by_kind: Default::default(),
             write_waits: Latencies::default(),
             commit_waits: Latencies::default(),
             small_job_waits: Latencies::default(),
@@ -149,6 +152,7 @@ impl BackgroundLoad {
             }
         };
         self.analyst_waits.record(due.elapsed());
+        self.analyst_waits_by_kind[number as usize % 3].record(due.elapsed());
         ensure!(right, "an analyst got a wrong answer about {path}");
         Ok(())
     }
@@ -199,10 +203,15 @@ impl RunningLoad {
             ensure!(*first == all.listing_of(job).await?, "the output of {job} was seen before it was whole");
         }
         tokio::join!(all.writer.close(), all.watcher.close());
+        let [stats, listings, reads] = &all.analyst_waits_by_kind;
         Ok(report
             .with("commit_p99_ms", all.commit_waits.p99_s() * 1e3)
             .with("longest_stall_s", all.write_waits.longest_s())
             .with("analyst_p99_ms", all.analyst_waits.p99_s() * 1e3)
+            .with("analyst_median_ms", all.analyst_waits.quantile_s(0.5) * 1e3)
+            .with("analyst_stat_p99_ms", stats.p99_s() * 1e3)
+            .with("analyst_list_p99_ms", listings.p99_s() * 1e3)
+            .with("analyst_read_p99_ms", reads.p99_s() * 1e3)
             .with("small_job_p99_s", all.small_job_waits.p99_s()))
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use pactfs_client::Client;
-use pactfs_job_api::SchedulerStatus;
+use pactfs_job_api::{AttemptReport, SchedulerStatus};
 use pactfs_types::NodeName;
 use pactfs_types::coordinator::{Request, Response, Status};
-use pactfs_types::figures::{CallKind, JobCalls};
+use pactfs_types::figures::{CallKind, JobCalls, TxnWaits};
 
 use crate::BenchReport;
 use crate::testbed::Testbed;
@@ -82,6 +82,7 @@ impl Reading {
                 .with("sequencer_us_per_task", per_task(now.batching.sequencing_us, then.batching.sequencing_us))
                 .with("batch_bytes_per_task", per_task(now.batching.bytes, then.batching.bytes))
                 .with("coordinator_us_per_task", per_task(now.cpu_us, then.cpu_us));
+            report = describe_commits(now, then, report);
             report = self.describe_calls(before, tasks, report);
         }
         if self.scheduler.scheduler == before.scheduler.scheduler {
@@ -115,6 +116,33 @@ impl Reading {
         }
         report
     }
+}
+
+/// How long commits took at the coordinator, on average.
+fn describe_commits(now: &Status, then: &Status, report: BenchReport) -> BenchReport {
+    let mean = |sum: u64, count: u64| sum as f64 / count.max(1) as f64;
+    let batches = now.batching.batches - then.batching.batches;
+    let commits =
+        now.commits.as_ref().zip(then.commits.as_ref()).map(|(now, then)| now.since(then)).unwrap_or_default();
+    report
+        .with("changes_per_batch", mean(now.batching.changes - then.batching.changes, batches))
+        .with("batch_ms", mean(now.batching.in_flight_us - then.batching.in_flight_us, batches) / 1e3)
+        .with("commit_at_coordinator_ms", mean(commits.latency_sum_us, commits.committed()) / 1e3)
+        .with("admission_wait_s", (now.admitting.waited_us - then.admitting.waited_us) as f64 / 1e6)
+}
+
+/// What the attempts that committed a transaction waited for, on average.
+pub fn describe_waits<'a>(attempts: impl Iterator<Item = &'a AttemptReport>, report: BenchReport) -> BenchReport {
+    let waits = Vec::from_iter(attempts.map(|attempt| attempt.waits).filter(|waits| waits.decision_us > 0));
+    let sum = |figure: fn(&TxnWaits) -> u64| waits.iter().map(figure).sum::<u64>();
+    let mean_ms = |us: u64, count: u64| us as f64 / 1e3 / count.max(1) as f64;
+    let commits = waits.len() as u64;
+    report
+        .with("task_step_ms", mean_ms(sum(|it| it.step_us), sum(|it| it.steps)))
+        .with("task_read_ms", mean_ms(sum(|it| it.read_us), sum(|it| it.reads)))
+        .with("task_store_ms", mean_ms(sum(|it| it.store_us), commits))
+        .with("task_decision_ms", mean_ms(sum(|it| it.decision_us), commits))
+        .with("task_witness_ms", mean_ms(sum(|it| it.witness_us), commits))
 }
 
 #[cfg(test)]

@@ -164,6 +164,7 @@ pub(crate) async fn run(
     }
     let timeline = timeline(&testbed, &statuses).await?;
     report = describe_reruns(report, &timeline);
+    report = costs::describe_waits(timeline.iter().map(|(_, attempt)| attempt), report);
     if let Some(file) = options.timeline {
         write_timeline(timeline.iter().map(|(job, attempt)| (job.to_string(), attempt)), &file)?;
     }

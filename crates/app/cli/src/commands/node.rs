@@ -42,6 +42,7 @@ const PORT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Each takes about 32 KiB at both ends.
 const KEPT_IDLE_CONNECTIONS: usize = 1024;
+const STANDING_CONNECTIONS: usize = 1024;
 
 const REPLICA_THREADS: usize = 2;
 /// The sequencer may fill one.
@@ -200,6 +201,9 @@ pub struct WorkerFlags {
     /// How long running tasks wait for it to be started again, after SIGTERM or SIGKILL
     #[arg(long, value_name = "TIME", env = "PACTFS_RESTART_GRACE", default_value = "1m", value_parser = units::parse_duration_or_seconds)]
     restart_grace: Duration,
+    /// How many connections to datanodes it opens in advance and keeps: 1024, or none if the namenodes listen on loopback
+    #[arg(long, value_name = "N", env = "PACTFS_STANDING_CONNECTIONS")]
+    standing_connections: Option<usize>,
     /// A link in a task's `data` that points into one of these leads to this machine's files, as a virtual environment needs
     #[arg(long, value_name = "FOLDERS", value_delimiter = ',', default_value = "/bin,/lib,/lib64,/sbin,/usr", value_parser = parse_machine_folder)]
     machine_folders: Vec<PathBuf>,
@@ -573,6 +577,11 @@ impl NodeBase {
         config.machine_folders.clone_from(&flags.machine_folders);
         config.slurm_commands = &pactfs_slurm::COMMANDS;
         (config.owns_cgroup, config.restart_grace) = (flags.own_cgroup, flags.restart_grace);
+        // Nodes that share one machine have no round trips to save, and hundreds of them would use up its sockets.
+        let is_loopback = |addr: &str| addr.parse::<std::net::SocketAddr>().is_ok_and(|addr| addr.ip().is_loopback());
+        let is_one_machine = config.roster.namenodes.iter().all(|namenode| is_loopback(&namenode.addr));
+        config.standing_connections =
+            flags.standing_connections.unwrap_or(if is_one_machine { 0 } else { STANDING_CONNECTIONS });
         pactfs_net::keep_idle_connections(KEPT_IDLE_CONNECTIONS);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());

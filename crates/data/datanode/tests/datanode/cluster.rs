@@ -93,6 +93,7 @@ impl Cluster {
             addr: addr.clone(),
             host: format!("{name}"),
             rack: "rack".to_owned(),
+            placement_group: 0,
             disputed_rack: None,
             live: true,
             draining: false,
@@ -244,6 +245,7 @@ impl Node {
             bytes: block.data.len() as u32,
             reads_on: false,
             relay: None,
+            excerpt: None,
         }]);
         let (Response::Ranges { tables: mut results, .. }, body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")

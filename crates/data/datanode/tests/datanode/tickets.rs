@@ -66,7 +66,8 @@ async fn a_map_shows_only_the_clean_pages_of_its_own_base() {
     node.put(&block).await.unwrap();
     let get = async |proof, ticket, bytes| {
         let permit = ReadPermit::Mapped(Box::new((proof, ticket)));
-        let request = Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, relay: None }]);
+        let request =
+            Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, relay: None, excerpt: None }]);
         let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
         Ok(StoredChunks::verified(block.id, 0..bytes, tables.remove(0)?, body).unwrap().decompress().unwrap())
     };
@@ -98,6 +99,37 @@ async fn a_map_shows_only_the_clean_pages_of_its_own_base() {
         (Signed { claim: PagesTicket { patched: Bytes::new(), ..ticket }, mac: good_ticket.mac }, Refusal::BadTicket),
     ] {
         assert_eq!(get(good_proof.clone(), ticket, CHUNK_BYTES).await, Err(refusal));
+    }
+}
+
+#[tokio::test]
+async fn an_excerpt_has_only_the_bytes_that_were_asked_for_and_of_those_only_what_the_ticket_names() {
+    let (node, block) = (Cluster::new().ready_node("dn1").await, Block::new(1, 2 * CHUNK + 100));
+    node.put(&block).await.unwrap();
+    let mut ticket = read_ticket(&block, &alice(), NOW).claim;
+    ticket.ranges = vec![10..CHUNK_BYTES + 10, 2 * CHUNK_BYTES..2 * CHUNK_BYTES + 100];
+    let permit = ReadPermit::Reader(vec![MASTER_KEY.for_tickets().sign(ticket)]);
+    let get = async |offset, bytes, excerpt: std::ops::Range<u32>| {
+        let (permit, asked) = (permit.clone(), Some(excerpt.clone()));
+        let request =
+            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: false, relay: None, excerpt: asked }]);
+        let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
+        Ok(StoredChunks::verified(block.id, excerpt, tables.remove(0)?, body).unwrap().body().to_vec())
+    };
+    assert_eq!(get(0, CHUNK_BYTES, 5..20).await, Ok([&[0; 5], &block.data[10..20]].concat()));
+    let across = get(0, 2 * CHUNK_BYTES, CHUNK_BYTES - 5..CHUNK_BYTES + 15).await;
+    assert_eq!(across, Ok([&block.data[CHUNK - 5..CHUNK + 10], &[0; 5]].concat()));
+    let last = 2 * CHUNK_BYTES;
+    assert_eq!(get(last, 100, last + 99..last + 100).await, Ok(vec![block.data[2 * CHUNK + 99]]));
+    for (offset, bytes, excerpt) in [
+        (0, CHUNK_BYTES, 7..7),
+        (0, 2 * CHUNK_BYTES, 0..10),
+        (0, 2 * CHUNK_BYTES, 0..CHUNK_BYTES + 1),
+        (last, 100, last - 1..last + 1),
+        (last, 100, last..last + 101),
+        (last, 100, u32::MAX - 1..u32::MAX),
+    ] {
+        assert!(matches!(get(offset, bytes, excerpt).await, Err(Refusal::Invalid(_))));
     }
 }
 
@@ -236,7 +268,14 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
 
     node.put(&block).await.unwrap();
     let permit = ReadPermit::Reader(vec![read_ticket(&block, &alice(), NOW)]);
-    let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: true, relay: None };
+    let range = |offset, bytes| BlockRange {
+        permit: permit.clone(),
+        offset,
+        bytes,
+        reads_on: true,
+        relay: None,
+        excerpt: None,
+    };
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));
     }

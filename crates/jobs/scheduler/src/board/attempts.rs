@@ -205,6 +205,7 @@ pub(super) fn line_for(
         started_ms: ended_ms.saturating_sub(duration_ms),
         duration_ms,
         commit_ms: ending.and_then(|ending| ending.committing).map(|time| time.as_millis() as u64),
+        waits: ending.map(|ending| ending.waits).unwrap_or_default(),
         queued_ms: 0,
         cores: attempt.allowance.cores,
         memory_bytes: attempt.allowance.memory_bytes,

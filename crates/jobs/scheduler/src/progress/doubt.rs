@@ -46,6 +46,7 @@ pub(crate) fn line_of(task: TaskId, win: &Win) -> Option<(AttemptId, AttemptRepo
         stderr_lines: 0,
         preempted: false,
         log: None,
+        waits: Default::default(),
     };
     Some((winner.id, line))
 }

@@ -270,7 +270,16 @@ impl World {
         };
         if let Some(verdict) = if held.is_stopped { Some(AttemptVerdict::Stopped) } else { verdict } {
             let (duration, usage, stderr) = (Duration::from_millis(50), Default::default(), String::new());
-            let ending = Ending { verdict, committing: None, duration, usage, stderr, stderr_lines: 0, has_log: false };
+            let ending = Ending {
+                waits: Default::default(),
+                verdict,
+                committing: None,
+                duration,
+                usage,
+                stderr,
+                stderr_lines: 0,
+                has_log: false,
+            };
             (held.progress, held.is_reported) = (AttemptProgress::Ended(Arc::new(ending)), false);
         }
         self.workers[nth].held.insert(id, held);

@@ -196,6 +196,7 @@ impl Scenario {
 
     fn end_after(&mut self, duration: Duration, attempt: Attempt, verdict: AttemptVerdict) {
         let ending = Ending {
+            waits: Default::default(),
             has_log: false,
             stderr_lines: 0,
             verdict,

@@ -312,6 +312,7 @@ fn an_ending_that_is_told_again_since_our_answer_was_lost_counts_once() {
     let (mut scenario, attempt, _) = falling_silent();
     let verdict = AttemptVerdict::Conflicted(Rival::Unknown, String::new());
     let ending = Ending {
+        waits: Default::default(),
         has_log: false,
         verdict,
         committing: None,

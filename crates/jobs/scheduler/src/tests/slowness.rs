@@ -112,6 +112,7 @@ impl Model {
         let ms = self.clock_ms - since;
         let usage = CommandUsage { moved_bytes: ms * behaviour.bytes_per_ms, ..CommandUsage::default() };
         let ending = Ending {
+            waits: Default::default(),
             has_log: false,
             verdict,
             committing: None,

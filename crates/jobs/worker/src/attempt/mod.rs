@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pactfs_client::{Staged, Transaction};
+use pactfs_client::{Staged, Transaction, WaitMeter};
 use pactfs_job_api::job::Job;
 use pactfs_job_api::protocol::{Assignment, AttemptProgress, AttemptVerdict, CommandUsage, Ending};
 use pactfs_job_api::reads::TaskRows;
@@ -70,6 +70,7 @@ pub(crate) struct RunningAttempt {
     /// When its commands had all exited.
     exited: Mutex<Option<pactfs_host::Instant>>,
     usage: Mutex<CommandUsage>,
+    waits: Mutex<WaitMeter>,
     stderr: Arc<StderrTail>,
     has_log: Mutex<bool>,
     is_lending: Mutex<bool>,
@@ -130,6 +131,7 @@ impl RunningAttempt {
             started: Mutex::new(None),
             exited: Mutex::new(None),
             usage: Mutex::default(),
+            waits: Mutex::default(),
             has_log: Mutex::new(false),
             is_lending: Mutex::new(false),
             timeout: Timeout::default(),
@@ -154,8 +156,8 @@ impl RunningAttempt {
         self.report(verdict.map_or(AttemptProgress::Returned, |verdict| {
             let (duration, usage, (stderr, stderr_lines)) = (self.elapsed(), *self.usage.lock(), self.stderr.text());
             let committing = self.exited.lock().map(|exited| self.context.host.now() - exited);
-            let has_log = *self.has_log.lock();
-            let ending = Ending { verdict, duration, committing, usage, stderr, stderr_lines, has_log };
+            let (has_log, waits) = (*self.has_log.lock(), self.waits.lock().figures());
+            let ending = Ending { verdict, duration, committing, usage, waits, stderr, stderr_lines, has_log };
             AttemptProgress::Ended(Arc::new(ending))
         }));
     }
@@ -259,6 +261,11 @@ impl RunningAttempt {
         if self.assignment.run.recompute.is_none() {
             txn.watch(Watch::WillWrite);
         }
+        // Nearly every reduce prints a part.
+        if self.assignment.attempt.task.stage == Stage::Reduce {
+            txn.expect_bytes();
+        }
+        *self.waits.lock() = txn.wait_meter();
         Ok(txn)
     }
 

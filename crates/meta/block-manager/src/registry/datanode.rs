@@ -271,7 +271,7 @@ impl Datanode {
         self.is_open_to_copies() && self.has_room(block_bytes)
     }
 
-    pub fn describe(&self, fetching: bool) -> DatanodeInfo {
+    pub fn describe(&self, placement_group: u64, fetching: bool) -> DatanodeInfo {
         let Location { addr, host, rack } = self.row.location.clone();
         let Gauges { used_bytes, free_bytes, .. } = self.gauges;
         DatanodeInfo {
@@ -279,6 +279,7 @@ impl Datanode {
             addr,
             host,
             rack,
+            placement_group,
             disputed_rack: self.disputed_rack().map(str::to_owned),
             live: self.is_live(),
             draining: self.row.draining,

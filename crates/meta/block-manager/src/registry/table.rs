@@ -267,8 +267,22 @@ impl DatanodeTable {
     /// A group is the hosts whose hashes begin alike. So groups need no record, a new host moves no other, and a cluster
     /// that doubles only splits each of them in two.
     pub fn takers_around(&self, host: u64, hosts_min: usize) -> Takers<'_> {
+        self.takers().on_hosts(self.group_of(host, hosts_min))
+    }
+
+    fn group_of(&self, host: u64, hosts_min: usize) -> std::ops::RangeInclusive<u64> {
         let ignored = u64::MAX >> (self.hosts / hosts_min).max(1).ilog2();
-        self.takers().on_hosts(host & !ignored..=host | ignored)
+        host & !ignored..=host | ignored
+    }
+
+    pub fn describe(
+        &self,
+        datanode: &Datanode,
+        group_hosts_min: usize,
+        fetching: bool,
+    ) -> pactfs_types::datanode::DatanodeInfo {
+        let first_host = *self.group_of(datanode.site.host, group_hosts_min).start();
+        datanode.describe(first_host.reverse_bits(), fetching)
     }
 
     pub fn mean_fullness(&self) -> f64 {

@@ -234,6 +234,7 @@ impl NamenodeState {
         loop {
             self.host.sleep(callers::COUNT_EVERY).await;
             self.replica.set_datanodes_in_touch(self.callers.count(self.host.now()));
+            self.reserve.stand_by(&self.replica.namenodes().addresses());
         }
     }
 

@@ -116,7 +116,9 @@ impl Driver {
 
     async fn send_commit(&self, log: &mut RequestLog, mut steps: Vec<Step>) -> Result<(), ExecuteFailure> {
         let cluster = &self.cluster;
+        let storing = self.waits.begin(&cluster.host, |it| &mut it.store_us);
         self.blocks.flush_named().await.map_err(ExecuteFailure::GaveUp)?;
+        drop(storing);
         // The timeout runs only while copies are being made, and not while the coordinator has the commit wait.
         let (mut patience, mut tries) = (cluster.deadline() - cluster.host.now(), 0);
         loop {

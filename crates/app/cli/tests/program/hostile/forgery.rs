@@ -99,6 +99,7 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
             bytes: 7,
             reads_on: false,
             relay: None,
+            excerpt: None,
         }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
         let Ok(datanode::Response::Ranges { tables: ranges, .. }) = answer else { panic!("{answer:?}") };
@@ -130,7 +131,14 @@ async fn a_decoded_range_shows_nothing_that_was_overwritten_or_cut_off() {
     assert_eq!(others.len(), 10);
     for (_, name) in others {
         let permit = ReadPermit::Reader(block.tickets.clone());
-        let range = |offset, bytes| BlockRange { permit: permit.clone(), offset, bytes, reads_on: false, relay: None };
+        let range = |offset, bytes| BlockRange {
+            permit: permit.clone(),
+            offset,
+            bytes,
+            reads_on: false,
+            relay: None,
+            excerpt: None,
+        };
         // Parity and labels are summed as if they lay beyond the block's end.
         let ranges = [range(0, 2 * CHUNK)].into_iter().chain((2..32).map(|place| range(place * CHUNK, CHUNK)));
         let channel = target.channel::<DatanodeProtocol>(&eve.network, &name);
@@ -165,6 +173,7 @@ async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
                 bytes: bytes as u32,
                 reads_on: false,
                 relay: None,
+                excerpt: None,
             };
             let channel = target.channel::<DatanodeProtocol>(&eve.network, &block.datanodes[0]);
             let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;
