@@ -44,10 +44,14 @@ def check_merges(history):
 
 def _judge(user, owner, attempt):
     """A snapshot gives a file only to one who could read it then, and can now or could just before its removal."""
-    shift = 6 if user == owner else 3 if GROUPS[user] == GROUPS[owner] else 0
     what, error = attempt["what"], attempt["error"]
-    moments = [attempt["modes"], attempt.get("then", attempt["modes"])]
-    allowed = all(modes[part] >> shift & bits == bits for modes in moments for part, bits in NEEDS[what].items())
+    now = attempt["modes"], attempt.get("acls", {})
+    moments = [now, (attempt["then"], attempt.get("acls_then", {})) if "then" in attempt else now]
+    allowed = all(
+        _rights(user, owner, modes[part], acls.get(part, {})) & bits == bits
+        for modes, acls in moments
+        for part, bits in NEEDS[what].items()
+    )
     if not allowed and (error is None or attempt["secret"] or not attempt.get("survived", True)):
         return "did what is forbidden"
     if allowed and error == "denied":
@@ -56,6 +60,17 @@ def _judge(user, owner, attempt):
         return "got an error that no fault explains"
     if error is None and (attempt.get("survived") or what in ("read", "snapshot") and not attempt["secret"]):
         return "was told of a success that was none"
+
+
+def _rights(user, owner, mode, acl):
+    """As Linux has them, which does not look at an ACL whose mask is empty. An ACL never names the owner's group as well."""
+    mask, group = mode >> 3 & 7, GROUPS[user]
+    if user == owner:
+        return mode >> 6 & 7
+    if not (acl and mask):
+        return mask if group == GROUPS[owner] else mode & 7
+    entries = [f"u:{user}", "g:" if group == GROUPS[owner] else f"g:{group}"]
+    return next((acl[whom] & mask for whom in entries if whom in acl), mode & 7)
 
 
 def _octal(modes):

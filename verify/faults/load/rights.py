@@ -1,6 +1,6 @@
-"""Users try one another's files, as the modes change. `checker/rights.py` knows what POSIX would allow.
+"""Users try one another's files, as their modes and ACLs change. `checker/rights.py` knows what POSIX would allow.
 
-N/top/sub/file    all the owner's, with modes drawn at random. Everybody may write in `N` itself
+N/top/sub/file    all the owner's, with modes drawn at random, and some with an ACL. Everybody may write in `N` itself
 """
 
 import content
@@ -23,14 +23,14 @@ class Trespass:
         self._owner, self._visitor = load.users[OWNER], load.users[draw.choice([OWNER, "cy", "cy", "eve", "eve"])]
         self._snapshot = folder.replace("/", "-").strip("-")
         self._secret = b"secret %d" % draw.getrandbits(64)
-        self._modes, self._tries = {}, []
+        self._modes, self._acls, self._tries = {}, {}, []
 
     def perform(self):
         start = now()
         try:
             self._build()
             self._try_live()
-            then = dict(self._modes)
+            then = dict(then=dict(self._modes), acls_then=dict(self._acls))
             self._require(self._visitor.program, "snapshot", "create", self._snapshot)
             parts = self._draw.sample(list(self._paths), self._draw.randint(1, 2))
             self._change_modes(parts, mask=self._draw.choice([0o777, 0o770, 0o700]))
@@ -55,6 +55,16 @@ class Trespass:
         for part in parts:
             self._modes[part] = self._draw.choice(FILE_MODES if part == "file" else FOLDER_MODES) & mask
             self._require(self._owner.program, "chmod", f"{self._modes[part]:o}", self._paths[part])
+            if part in self._acls or self._draw.random() < 0.4:
+                self._set_acl(part)
+
+    def _set_acl(self, part):
+        """Names the visitor, or the group that is not the owner's. The mode stays, and its middle digit is the mask."""
+        named = self._draw.choice([f"u:{self._visitor.name}", f"g:{content.GROUPS['eve']}"])
+        acl = self._acls.get(part, {}) | {"g:": self._draw.choice([0, 5, 7]), named: self._draw.choice([0, 4, 5, 7, 7])}
+        self._acls[part] = acl
+        entries = [f"{whom}:{bits}" for whom, bits in acl.items()] + [f"m::{self._modes[part] >> 3 & 7}"]
+        self._require(self._owner.program, "setfacl", "-m", ",".join(entries), self._paths[part])
 
     def _try_live(self):
         file, copy = self._paths["file"], f"{self._folder}/copy-{len(self._tries)}"
@@ -73,11 +83,11 @@ class Trespass:
         start = now()
         code, output, said = self._visitor.program.run("cat", "--at", self._snapshot, self._paths["file"])
         error = None if code == 0 else "unavailable" if now() > start + GIVE_UP_S else "denied"
-        self._note("snapshot", dict(error=error, data=output, message=said.decode(errors="replace")), then=then)
+        self._note("snapshot", dict(error=error, data=output, message=said.decode(errors="replace")), **then)
 
     def _note(self, what, reply, **more):
         got = dict(error=reply.get("error"), message=reply.get("message"), secret=reply.get("data") == self._secret)
-        self._tries.append(dict(what=what, modes=dict(self._modes), **got, **more))
+        self._tries.append(dict(what=what, modes=dict(self._modes), acls=dict(self._acls), **got, **more))
 
     def _require(self, program, *words):
         if program.run(*words)[0] != 0:

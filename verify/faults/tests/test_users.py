@@ -37,6 +37,17 @@ class Rights(Case):
             self.attempt("" if allowed else "rights", user, "read", None, dict(file=mode))
             self.attempt("rights" if allowed else "", user, "read", "denied", dict(file=mode))
 
+    def test_an_acl_lets_in_and_keeps_out_within_its_mask(self):
+        for user, mode, acl, allowed in [
+            ("eve", 0o640, {"g:": 0, "g:guests": 4}, True),
+            ("cy", 0o640, {"g:": 0, "g:guests": 4}, False),
+            ("eve", 0o620, {"g:": 0, "u:eve": 6}, False),
+            ("eve", 0o644, {"g:": 4, "u:eve": 0, "g:guests": 4}, False),
+            ("eve", 0o604, {"g:": 4, "u:eve": 0}, True),
+        ]:
+            self.attempt("" if allowed else "rights", user, "read", None, dict(file=mode), acls=dict(file=acl))
+        self.attempt("rights", "eve", "snapshot", None, then=OPEN, acls_then=dict(file={"g:": 4, "u:eve": 0}))
+
     def test_a_fault_may_stop_anything_but_gives_nothing_away(self):
         self.attempt("", "eve", "read", "unavailable")
         self.attempt("", "eve", "read", "unavailable", dict(top=0o700))

@@ -15,7 +15,7 @@ pub enum Question {
 /// An answer, without what differs between two tries at one transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Seen {
-    Stat { kind: Kind, size: u64, mode: u16, links: u32 },
+    Stat { kind: Kind, size: u64, mode: u16, acls: pactfs_types::acl::Acls, links: u32 },
     Names(Vec<(String, Kind)>),
     Allowed,
     Refused(ErrorKind),

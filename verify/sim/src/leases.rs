@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::{join_all, select};
 use pactfs_client::{Client, Files};
 use pactfs_host::Host;
+use pactfs_types::acl::{Acl, AclChange, Named};
 use pactfs_types::op::{Answer, AttributeChange, Detail, Op, PAGE_MAX, Removal, Rights, Stat, Step, StepResult};
 use pactfs_types::{FsPath, Result, Role};
 
@@ -77,8 +78,8 @@ impl Seen {
         }
     }
 
-    fn of_stat(&Stat { kind, size, mode, links, .. }: &Stat) -> Self {
-        Self::Stat { kind, size, mode, links }
+    fn of_stat(&Stat { kind, size, mode, ref acls, links, .. }: &Stat) -> Self {
+        Self::Stat { kind, size, mode, acls: acls.clone(), links }
     }
 }
 
@@ -87,13 +88,20 @@ impl Change {
         let paths = all_paths();
         let (path, other) = (dice.pick(&paths[1..]), dice.pick(&paths[1..]));
         let chmod = |mode| AttributeChange { mode: Some(mode), ..AttributeChange::default() };
-        Self::Run(match dice.below(16) {
+        Self::Run(match dice.below(19) {
             0..5 => return Self::Put(path),
             5..8 => Op::Mkdir { path: path.parent().expect("it has one"), parents: true, mode: None },
             8 => Op::Remove { path, what: Removal::Tree },
             9..11 => Op::Rename { from: path, to: other, replace: true },
             11..14 => Op::Link { target: path, path: other },
-            _ => Op::SetAttributes { path, change: chmod(dice.pick(&[0o755, 0o755, 0o700, 0o600, 0o300])) },
+            14..16 => Op::SetAttributes { path, change: chmod(dice.pick(&[0o755, 0o755, 0o700, 0o600, 0o300])) },
+            // Most of these change no mode.
+            _ => {
+                let named = [(Named::Group("others".into()), dice.pick(&[0, 5, 7]))].into();
+                let acl = Some(Acl { mask: Some(5), named, ..Acl::of_mode(dice.pick(&[0o755, 0o755, 0o755, 0o355])) });
+                let acl = if dice.percent(70) { AclChange::Access(acl) } else { AclChange::Default(acl) };
+                Op::SetAttributes { path, change: AttributeChange { acl: Some(Box::new(acl)), ..Default::default() } }
+            }
         })
     }
 }

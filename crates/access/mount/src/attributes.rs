@@ -4,24 +4,21 @@
 //! and [`ShownOwners`] says what any other owner gets, as [`groups`](crate::groups) does for groups.
 //! That is for show only: the coordinator decides who may do what.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use nix::unistd::{Gid, Uid, User};
+use nix::unistd::{Gid, Uid};
+use pactfs_types::acl::Named;
 use pactfs_types::op::{AttributeChange, Kind, Stat};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use rustix::thread::{CapabilitySet, capabilities};
 
-use crate::groups::{GroupIds, NUMBER_TIME, has_few_groups};
+use crate::groups::{GroupIds, UserIds, has_few_groups};
 
 /// The most that the kernel sends in one write, and so what programs are told to use.
 pub const TRANSFER_BYTES: u32 = 1 << 20;
 
 /// Linux's number for an account or group that has none.
 const NOBODY: u32 = 65534;
-
-type Numbers = Mutex<FxHashMap<String, (Option<u32>, Instant)>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShownOwners {
@@ -37,7 +34,7 @@ pub struct OwnerIds {
     shown: ShownOwners,
     /// The user and group id that count as ours, in place of this process's.
     account: Option<u32>,
-    users: Numbers,
+    users: UserIds,
     groups: GroupIds,
 }
 
@@ -45,7 +42,7 @@ impl OwnerIds {
     /// `usual_group` is the one that the user's new files get.
     pub fn new(shown: ShownOwners, usual_group: Option<String>) -> Self {
         let groups = GroupIds::new(usual_group, Gid::current().into(), shown == ShownOwners::AllOurs, has_few_groups());
-        Self { shown, account: None, users: Mutex::default(), groups }
+        Self { shown, account: None, users: UserIds::default(), groups }
     }
 
     /// For a mount that a worker's supervisor has made. Unless the worker may mount, that took a user namespace.
@@ -53,13 +50,13 @@ impl OwnerIds {
         let may_mount = capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::SYS_ADMIN));
         let has_one_number = !may_mount || has_few_groups();
         let groups = GroupIds::new(usual_group, account.unwrap_or_else(|| Gid::current().into()), true, has_one_number);
-        Self { shown: ShownOwners::AllOurs, account, users: Mutex::default(), groups }
+        Self { shown: ShownOwners::AllOurs, account, users: UserIds::default(), groups }
     }
 
     /// For a caller that sets owner, group and mode itself.
     pub fn blank() -> Self {
         let groups = GroupIds::new(None, NOBODY, true, true);
-        Self { shown: ShownOwners::AllOurs, account: Some(NOBODY), users: Mutex::default(), groups }
+        Self { shown: ShownOwners::AllOurs, account: Some(NOBODY), users: UserIds::default(), groups }
     }
 
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
@@ -85,7 +82,7 @@ impl OwnerIds {
 
     /// All that is asked but the size. Giving a file to whoever it seems to belong to already changes nothing.
     pub fn change(&self, asked: &SetAttr, stat: &Stat) -> Option<AttributeChange> {
-        let user_name = |uid| User::from_uid(Uid::from_raw(uid)).ok().flatten().map_or(uid.to_string(), |it| it.name);
+        let user_name = |uid| self.users.name(uid);
         let now_ns = now_ns();
         let ns = |time| if let TimeOrNow::SpecificTime(time) = time { to_ns(time) } else { now_ns };
         let change = AttributeChange {
@@ -100,20 +97,23 @@ impl OwnerIds {
         changes.then_some(AttributeChange { ctime_ns: Some(now_ns), of_link: true, ..change })
     }
 
+    pub fn number_in_acl(&self, whom: &Named) -> u32 {
+        match whom {
+            Named::User(name) => self.users.number(name),
+            Named::Group(name) => self.groups.number(name),
+        }
+    }
+
+    pub fn name_in_acl(&self, whom: &Named, number: u32) -> String {
+        if matches!(whom, Named::User(_)) { self.users.name(number) } else { self.groups.name(number) }
+    }
+
     fn uid(&self, name: &str) -> u32 {
         self.known_uid(name).or(self.account).unwrap_or_else(|| Uid::current().into())
     }
 
     fn known_uid(&self, name: &str) -> Option<u32> {
-        let mut known = (self.shown != ShownOwners::AllOurs).then(|| self.users.lock())?;
-        let number = match known.get(name) {
-            Some(&(number, asked_at)) if asked_at.elapsed() < NUMBER_TIME => number,
-            _ => {
-                let number = name.parse().ok().or_else(|| Some(User::from_name(name).ok()??.uid.into()));
-                known.insert(name.to_owned(), (number, Instant::now()));
-                number
-            }
-        };
+        let number = (self.shown != ShownOwners::AllOurs).then_some(&self.users)?.known(name);
         number.or((self.shown == ShownOwners::UnknownAsNobody).then_some(NOBODY))
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
 use pactfs_types::FsPath;
+use pactfs_types::acl::AclChange;
 use pactfs_types::op::{
     Answer, AttributeChange, FILE_BYTES_MAX, Kind, Op, Rights, Stat, XATTR_PREFIX, XattrChange, Xattrs,
 };
@@ -94,6 +95,16 @@ impl Tree {
         Ok(())
     }
 
+    /// For a question about a node's ACLs. Most follow a lookup or a `stat` at once, and then take no request.
+    pub async fn recent_stat(self: &Arc<Self>, tenant: Arc<Tenant>, node: &Arc<Node>, thread: u32) -> Result<Stat> {
+        let is_recent = node.state.lock().refreshed.elapsed() < STAT_AGE_MAX;
+        match node.kind {
+            Kind::Dir if !is_recent => self.stat_folder(&tenant, node, thread).await,
+            _ if is_recent => Ok(self.shown(node)),
+            _ => self.refresh(async { Ok(tenant) }, node).await.map(|()| self.shown(node)),
+        }
+    }
+
     pub async fn check_rights(&self, tenant: &Tenant, node: &Node, thread: u32, rights: Rights) -> Result<()> {
         if node.state.lock().stat.links == 0 {
             return removed::check_rights(tenant, node, rights).await;
@@ -111,12 +122,16 @@ impl Tree {
         change: AttributeChange,
         takes_owner: bool,
     ) -> Result<()> {
-        let sets_only_times = change.mode.is_none() && change.owner.is_none() && change.group.is_none();
+        let sets_only_times = change.sets_only_times();
         let is_private = node.state.lock().is_private;
         if is_private {
             removed::check_change(tenant, node, &change, takes_owner).await?;
         }
-        if let Some(mode) = change.mode.filter(|_| node.kind == Kind::Dir) {
+        let new_mode = match change.acl.as_deref() {
+            Some(AclChange::Access(Some(acl))) => Some(acl.mode()),
+            _ => change.mode,
+        };
+        if let Some(mode) = new_mode.filter(|_| node.kind == Kind::Dir) {
             self.own_folders.note_folders_mode(mode);
         }
         let is_dirty = {
@@ -135,7 +150,7 @@ impl Tree {
             }
             // Nobody sees a transaction's order, so its new file's bytes need not be waited for. A write would clear a set-id bit.
             let is_plain_mode =
-                change.mode.is_some_and(|mode| mode <= 0o777) && change.mtime_ns.or(change.atime_ns).is_none();
+                new_mode.is_some_and(|mode| mode <= 0o777) && change.mtime_ns.or(change.atime_ns).is_none();
             let overtakes =
                 is_maker && is_plain_mode && state.sealed.is_empty() && self.writes_behind.load(Ordering::Relaxed);
             if let Some(layer) = state.open.as_mut().filter(|_| overtakes && change.owner.is_none()) {
@@ -276,6 +291,9 @@ impl Tree {
 
 fn apply(change: &AttributeChange, stat: &mut Stat) {
     stat.mode = change.mode.unwrap_or(stat.mode);
+    if let Some(acl) = &change.acl {
+        (stat.mode, stat.acls) = acl.apply(stat.mode, &stat.acls);
+    }
     change.owner.iter().for_each(|owner| stat.owner.clone_from(owner));
     change.group.iter().for_each(|group| stat.group.clone_from(group));
     stat.mtime_ns = change.mtime_ns.unwrap_or(stat.mtime_ns);

@@ -26,6 +26,7 @@ use crate::call::{Call, yield_before_copying};
 use crate::door::DOOR_HANDLE;
 use crate::kernel::{KernelEntry, KernelRequests, OPENED};
 use crate::locks::{Locking, WHOLE_FILE};
+use crate::names::NewMode;
 use crate::snapshots::is_past;
 use crate::tree::Tree;
 use crate::writing::Edit;
@@ -272,16 +273,16 @@ impl Filesystem for Dispatch {
             -> ReplyAttr, (time, stat) => reply.attr(&time, &stat);
         access(ino: INodeNo, mask: AccessFlags) [] (&call, ino, mask) -> ReplyEmpty, () => reply.ok();
         readlink(ino: INodeNo) [] (&call, ino) -> ReplyData, it => reply.data(it.as_os_str().as_encoded_bytes());
-        mkdir(parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner, _: &Labels<'_>)
-            [name] (&call, parent, &name, mode) -> ReplyEntry, it => send_entry(reply, &it);
-        mknod(parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32, _: Owner, _: &Labels<'_>)
-            [name] (&call, parent, &name, kind, mode) -> ReplyEntry, it => send_entry(reply, &it);
+        mkdir(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, NewMode::new(mode, umask)) -> ReplyEntry, it => send_entry(reply, &it);
+        mknod(parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, umask: Mode, _: u32, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, kind, NewMode::new(mode, umask)) -> ReplyEntry, it => send_entry(reply, &it);
         symlink(parent: INodeNo, name: &OsStr, target: &Path, _: Owner, _: &Labels<'_>)
             [name, target] (&call, parent, &name, &target) -> ReplyEntry, it => send_entry(reply, &it);
         link(ino: INodeNo, parent: INodeNo, name: &OsStr) [name] (&call, ino, parent, &name)
             -> ReplyEntry, it => send_entry(reply, &it);
-        create(parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool, _: Owner, _: &Labels<'_>)
-            [name] (&call, parent, &name, mode, flags) -> ReplyCreate,
+        create(parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags, _: bool, _: Owner, _: &Labels<'_>)
+            [name] (&call, parent, &name, NewMode::new(mode, umask), flags) -> ReplyCreate,
             (it, handle) =>
                 reply.created_with_ttls(&it.stat_time, &it.name_time, &it.attributes, Generation(0), handle, OPENED);
         unlink(parent: INodeNo, name: &OsStr) [name] (&call, parent, &name) -> ReplyEmpty, () => reply.ok();

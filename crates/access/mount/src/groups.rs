@@ -7,9 +7,10 @@
 //! A user namespace may have only one group, and the kernel refuses to change a file of any other. There all groups do share
 //! a number, so any but the user's usual one is shown with no rights beyond everybody's.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use nix::unistd::{Gid, Group};
+use nix::unistd::{Gid, Group, User};
 use pactfs_types::op::Stat;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,7 +18,7 @@ use rustc_hash::FxHashMap;
 /// They fit in a `ustar` header, and lie above the numbers that sites usually give out.
 const STAND_INS: std::ops::Range<u32> = 2_000_000..1 << 21;
 /// A mount lasts long enough for accounts to come and go.
-pub const NUMBER_TIME: Duration = Duration::from_secs(60);
+const NUMBER_TIME: Duration = Duration::from_secs(60);
 
 pub struct GroupIds {
     /// The group that the user's new files get. It shows as `ours`, unless this machine knows it and we are asked to say so.
@@ -28,19 +29,26 @@ pub struct GroupIds {
     table: Mutex<Table>,
 }
 
-#[derive(Default)]
+/// The same for the users that ACLs name. `setfacl` writes back all the entries that it has read, so no two may share a number.
+pub struct UserIds(Mutex<Table>);
+
 struct Table {
+    look_up: fn(&str) -> Option<u32>,
     /// What this machine has said of a name, and when.
     known: FxHashMap<String, (Option<u32>, Instant)>,
     stand_ins: FxHashMap<u32, String>,
 }
 
 impl Table {
+    fn new(look_up: fn(&str) -> Option<u32>) -> Mutex<Self> {
+        Mutex::new(Self { look_up, known: FxHashMap::default(), stand_ins: FxHashMap::default() })
+    }
+
     fn known(&mut self, name: &str) -> Option<u32> {
         if let Some(&(number, _)) = self.known.get(name).filter(|(_, asked_at)| asked_at.elapsed() < NUMBER_TIME) {
             return number;
         }
-        let number = name.parse().ok().or_else(|| Some(Group::from_name(name).ok()??.gid.into()));
+        let number = name.parse().ok().or_else(|| (self.look_up)(name));
         self.known.insert(name.to_owned(), (number, Instant::now()));
         number
     }
@@ -54,9 +62,31 @@ impl Table {
     }
 }
 
+impl Default for UserIds {
+    fn default() -> Self {
+        Self(Table::new(|name| Some(User::from_name(name).ok()??.uid.into())))
+    }
+}
+
+impl UserIds {
+    pub fn known(&self, name: &str) -> Option<u32> {
+        self.0.lock().known(name)
+    }
+
+    pub fn number(&self, name: &str) -> u32 {
+        self.known(name).unwrap_or_else(|| self.0.lock().stand_in(name))
+    }
+
+    pub fn name(&self, number: u32) -> String {
+        let stand_in = self.0.lock().stand_ins.get(&number).cloned();
+        stand_in.or_else(|| Some(User::from_uid(number.into()).ok()??.name)).unwrap_or_else(|| number.to_string())
+    }
+}
+
 impl GroupIds {
     pub fn new(usual: Option<String>, ours: u32, is_usual_always_ours: bool, has_one_number: bool) -> Self {
-        Self { usual, ours, is_usual_always_ours, has_one_number, table: Mutex::default() }
+        let table = Table::new(|name| Some(Group::from_name(name).ok()??.gid.into()));
+        Self { usual, ours, is_usual_always_ours, has_one_number, table }
     }
 
     pub fn number(&self, name: &str) -> u32 {
@@ -80,9 +110,15 @@ impl GroupIds {
 
     pub fn shown_mode(&self, stat: &Stat) -> u16 {
         let is_disguised = self.has_one_number && self.usual.as_ref() != Some(&stat.group);
-        if is_disguised { stat.mode & (!0o070 | stat.mode << 3) } else { stat.mode }
+        // There the kernel [hides ACLs](crate::acls), and `cp -p` would give a mask to the group.
+        let mode = if self.has_one_number || *IS_IN_USER_NAMESPACE { stat.plain_mode() } else { stat.mode };
+        if is_disguised { mode & (!0o070 | mode << 3) } else { mode }
     }
 }
+
+static IS_IN_USER_NAMESPACE: LazyLock<bool> = LazyLock::new(|| {
+    std::fs::read_to_string("/proc/self/gid_map").is_ok_and(|map| !map.split_whitespace().eq(["0", "0", "4294967295"]))
+});
 
 /// Whether this process is in a user namespace that cannot show the stand-ins.
 pub fn has_few_groups() -> bool {

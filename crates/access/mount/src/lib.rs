@@ -21,6 +21,7 @@
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
 //! | `trouble` | calls that have failed through no fault of their program's |
 
+mod acls;
 mod appends;
 mod attributes;
 mod base;

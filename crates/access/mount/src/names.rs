@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, INodeNo, Mode};
 use pactfs_client::{Answered, Files};
 use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Rights, Stat, Step};
 use pactfs_types::{FsPath, InodeId};
@@ -26,6 +26,19 @@ use crate::tree::{Tree, answers_of, expect_folder, known_paths, run_checked};
 pub const TRIES_MAX: usize = 100;
 /// That of the first inode that a transaction makes.
 const FIRST_INDEX: u32 = 2;
+
+/// What a program asks for, and its umask. Only the coordinator knows whether a default ACL overrides that.
+#[derive(Clone, Copy)]
+pub struct NewMode {
+    pub mode: u16,
+    pub umask: u16,
+}
+
+impl NewMode {
+    pub fn new(mode: Mode, umask: Mode) -> Self {
+        Self { mode: mode.bits(), umask: umask.bits() }
+    }
+}
 
 /// What a step has made.
 pub struct Made {
@@ -162,7 +175,7 @@ impl Tree {
         &self,
         tenant: &Tenant,
         link: &Link,
-        (kind, mode): (Kind, u16),
+        (kind, NewMode { mode, umask }): (Kind, NewMode),
         make: impl FnOnce(FsPath) -> Op,
         then: impl Fn(&FsPath) -> Step,
     ) -> Result<Made> {
@@ -173,10 +186,8 @@ impl Tree {
             // By the clock that times our writes, or `make` could not tell what came first.
             let change =
                 AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
-            [make(path.clone()), Op::SetAttributes { path: path.clone(), change }]
-                .into_iter()
-                .chain(ask(path))
-                .collect()
+            let making = [make(path.clone()), Op::SetAttributes { path: path.clone(), change }];
+            (mode & umask != 0).then_some(Op::Umask(umask)).into_iter().chain(making).chain(ask(path)).collect()
         };
         let ran = self.run_at(&tenant.files, link, step).await;
         let (stat, answers) = match ran? {
@@ -187,13 +198,13 @@ impl Tree {
                 let step = [Op::Expect { path: path.clone(), inode }].into_iter().chain(ask(&path));
                 let answers = tenant.files.run(step.collect()).await.ok();
                 let stat = answers.clone().and_then(|answers| last_stat(answers).ok());
-                (stat.unwrap_or_else(|| bare_stat(inode, kind, mode, time_ns)), answers)
+                (stat.unwrap_or_else(|| bare_stat(inode, kind, mode & !umask, time_ns)), answers)
             }
         };
         self.note_names_changed(&link.folder);
         if kind == Kind::Dir {
             self.own_folders.note_made(stat.inode);
-            self.own_folders.note_folders_mode(mode);
+            self.own_folders.note_folders_mode(stat.mode);
         }
         let mut nodes = self.nodes.lock();
         // Another thread may have looked it up and changed it already.

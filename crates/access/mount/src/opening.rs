@@ -17,6 +17,7 @@ use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::live::Occasion;
 use crate::names::Made;
+use crate::names::NewMode;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening};
@@ -340,11 +341,11 @@ impl Tree {
         tenant: &Arc<Tenant>,
         maker: &Tenant,
         link: &Link,
-        mode: u16,
+        mode: NewMode,
         opening: Opening,
     ) -> Result<Arc<OpenFile>> {
         let (access, guard) = (opening.access, opening.guard());
-        let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) };
+        let create = |path| Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode.mode) };
         let open = |path: &FsPath| -> Step {
             let guard = (self.is_transaction && access.write).then(|| Op::Guard { path: path.clone(), guard });
             [self.open_op(path, access, access.write && !opening.appends)].into_iter().chain(guard).collect()

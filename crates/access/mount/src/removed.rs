@@ -15,7 +15,7 @@ pub async fn check_rights(tenant: &Tenant, node: &Node, Rights { read, write, ex
     let user = client.whoami().await?;
     let (stat, access) = (&node.state.lock().stat, 4 * u16::from(read) + 2 * u16::from(write) + u16::from(execute));
     let owns = user.superuser || user.name == stat.owner;
-    if (owns || !own) && user.is_allowed(&stat.owner, &stat.group, stat.mode, access) { Ok(()) } else { Err(REFUSED) }
+    if (owns || !own) && stat.permissions().allow(&user, access) { Ok(()) } else { Err(REFUSED) }
 }
 
 pub async fn check_change(tenant: &Tenant, node: &Node, change: &AttributeChange, takes_owner: bool) -> Result<()> {

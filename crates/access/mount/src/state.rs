@@ -206,8 +206,7 @@ impl State {
         let is_ours = stat.kind != Kind::File
             || !self.is_diverged && (version == self.version || self.lineage.contains(&version.by));
         if asked_at < self.changed_at {
-            let agrees =
-                (stat.mode, stat.links, &stat.owner, &stat.group) == (own.mode, own.links, &own.owner, &own.group);
+            let agrees = (stat.permissions(), stat.links) == (own.permissions(), own.links);
             return if is_ours && agrees { Verdict::Current } else { Verdict::Unclear };
         }
         let is_older = (stat.changed, stat.edits) < (own.changed, own.edits);
@@ -228,8 +227,8 @@ impl State {
         if stat.kind != Kind::File || (self.is_version_of(stat) && !self.has_layers() && stat.size == self.stat.size) {
             self.stat = stat.clone();
         } else {
-            let Stat { mode, owner, group, links, copies, .. } = stat.clone();
-            self.stat = Stat { mode, owner, group, links, copies, ..self.stat.clone() };
+            let Stat { mode, acls, owner, group, links, copies, .. } = stat.clone();
+            self.stat = Stat { mode, acls, owner, group, links, copies, ..self.stat.clone() };
         }
     }
 
@@ -439,5 +438,6 @@ pub fn bare_stat(inode: InodeId, kind: Kind, mode: u16, time_ns: i64) -> Stat {
         changed_before_job: changed,
         rewritten: changed,
         edits: 0,
+        acls: Default::default(),
     }
 }

@@ -44,7 +44,7 @@ impl LocalAccounts {
         Self { goes_by_number: true, ..Self::default() }
     }
 
-    pub fn name(&self, database: Database, id: u32) -> Result<String> {
+    pub(crate) fn name(&self, database: Database, id: u32) -> Result<String> {
         let look_up = || match database {
             _ if self.goes_by_number => Ok(None),
             Database::Users => Ok(User::from_uid(id.into())?.map(|user| user.name)),
@@ -59,7 +59,7 @@ impl LocalAccounts {
         })
     }
 
-    pub fn id(&self, database: Database, name: &str) -> Result<Option<u32>> {
+    pub(crate) fn id(&self, database: Database, name: &str) -> Result<Option<u32>> {
         let look_up = || match database {
             Database::Users => Ok(User::from_name(name)?.map(|user| user.uid.as_raw())),
             Database::Groups => Ok(Group::from_name(name)?.map(|group| group.gid.as_raw())),
@@ -71,7 +71,7 @@ impl LocalAccounts {
         })
     }
 
-    /// The names for which [`id`](Self::id) has found nothing.
+    /// The names for which `id` has found nothing.
     pub fn unknown(&self) -> Vec<String> {
         let ids = self.ids.lock();
         let names = ids.iter().filter(|(_, id)| id.is_none()).map(|((_, name), _)| name.clone());

@@ -1,54 +1,115 @@
-//! The mode for the copy of a local file that has a POSIX ACL, which pactfs cannot store.
+//! The ACLs of files on this machine, which has users and groups by number where pactfs has them by name.
 //!
-//! Such a file's group bits show the ACL's *mask*, which is the most that any named user or group may do. After
-//! `chmod 600 f; setfacl -m u:bob:rw f` the mode reads 660, though the file's group may do nothing. So the copy gets the widest
-//! mode that lets in nobody whom the ACL keeps out.
+//! Whatever cannot cross, either way, is [dropped so that nobody gains a right](Acl::retain).
 
-use std::ffi::CStr;
-use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 
-use rustix::fs::{fgetxattr, lgetxattr};
+use anyhow::{Context, Result};
+use pactfs_types::acl::{ACCESS_XATTR, Acl, Acls, DEFAULT_XATTR, Named};
+use pactfs_types::op::Kind;
+use rustix::fs::{Mode, XattrFlags, chmod, fgetxattr, getxattr, lgetxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
-const ATTRIBUTE: &str = "system.posix_acl_access";
-/// The copy of a file with a longer ACL is its owner's alone.
-const BYTES_MAX: usize = 4096;
-const HEADER_BYTES: usize = 4;
-const NAMED_USER: u8 = 0x02;
-const OWNING_GROUP: u8 = 0x04;
-const NAMED_GROUP: u8 = 0x08;
+use crate::accounts::{Database, LocalAccounts};
 
-/// `mode` is that of the open `file`.
-pub fn mode_without_acl(file: impl AsFd, mode: u32) -> io::Result<u32> {
-    narrow(mode, |value| fgetxattr(&file, ATTRIBUTE, value))
+/// Linux's limit for any extended attribute.
+const XATTR_BYTES_MAX: usize = 64 << 10;
+
+fn database_of(whom: &Named) -> Database {
+    if matches!(whom, Named::User(_)) { Database::Users } else { Database::Groups }
 }
 
-/// The same for what has a name in `folder`, which is not opened.
-pub(crate) fn mode_without_acl_in(folder: impl AsFd, name: &CStr, mode: u32) -> io::Result<u32> {
-    let path = [format!("/proc/self/fd/{}/", folder.as_fd().as_raw_fd()).as_bytes(), name.to_bytes()].concat();
-    narrow(mode, |value| lgetxattr(&path[..], ATTRIBUTE, value))
+/// It leads to what `file` has open, even if that is only by `O_PATH`.
+fn path_of(file: impl AsFd) -> String {
+    format!("/proc/self/fd/{}", file.as_fd().as_raw_fd())
 }
 
-fn narrow(mode: u32, read: impl Fn(&mut [u8]) -> Result<usize, Errno>) -> io::Result<u32> {
-    let mut acl = [0; BYTES_MAX];
-    let bytes = match read(&mut acl) {
-        Err(Errno::NODATA | Errno::NOTSUP) => return Ok(mode),
-        Err(Errno::RANGE) => return Ok(mode & !0o77),
-        bytes => bytes?,
-    };
-    let mask = mode >> 3 & 0o7;
-    let (mut group, mut others) = (mask, mode & 0o7);
-    // An entry is a tag and rights of two bytes each, and an id of four, all little-endian.
-    for &[tag, _, rights, ..] in acl.get(HEADER_BYTES..bytes).unwrap_or_default().as_chunks::<8>().0 {
-        let rights = u32::from(rights) & mask;
-        match tag {
-            OWNING_GROUP => group &= rights,
-            // Without the ACL, this user falls into either class.
-            NAMED_USER => (group, others) = (group & rights, others & rights),
-            NAMED_GROUP => others &= rights,
-            _ => {}
-        }
+/// Gives `mode` the digits of `access`, which may have been narrowed.
+fn joined(mode: u16, access: Option<Acl>, default: Option<Acl>) -> (u16, Acls) {
+    (access.as_ref().map_or(mode, |acl| mode & !0o777 | acl.mode()), Acls::new(access, default))
+}
+
+impl LocalAccounts {
+    /// The mode and the ACLs for a copy of the open `file`, which has `mode`.
+    pub fn acls_of(&self, file: impl AsFd, kind: Kind, mode: u16) -> Result<(u16, Acls)> {
+        self.read_acls(kind, mode, |name, value| match fgetxattr(&file, name, &mut *value) {
+            // It is open only by `O_PATH`.
+            Err(Errno::BADF) => getxattr(path_of(&file), name, value),
+            read => read,
+        })
     }
-    Ok(mode & !0o77 | group << 3 | others)
+
+    /// The same for what has a name in `folder`, which is not opened.
+    pub(crate) fn acls_in(&self, folder: impl AsFd, name: &str, kind: Kind, mode: u16) -> Result<(u16, Acls)> {
+        let path = format!("{}/{name}", path_of(&folder));
+        self.read_acls(kind, mode, |name, value| lgetxattr(&path, name, value))
+    }
+
+    fn read_acls(
+        &self,
+        kind: Kind,
+        mode: u16,
+        get: impl Fn(&str, &mut [u8]) -> Result<usize, Errno>,
+    ) -> Result<(u16, Acls)> {
+        let read = |name, may_have_it: bool| {
+            let mut value = Vec::new();
+            let bytes = may_have_it.then(|| {
+                // Most files have none, and so need no room for one.
+                get(name, &mut value)?;
+                value.resize(XATTR_BYTES_MAX, 0);
+                get(name, &mut value)
+            });
+            let bytes = match bytes {
+                None | Some(Err(Errno::NODATA | Errno::NOTSUP)) => return Ok(None),
+                Some(bytes) => bytes?,
+            };
+            let acl = Acl::from_xattr(&value[..bytes]).context("its ACL makes no sense")?;
+            // An id that has no number in our user namespace reads as the highest.
+            let number = |whom: &Named| whom.name().parse().ok().filter(|&id| id != u32::MAX);
+            let named = acl.renamed(|whom| number(whom).map(|id| self.name(database_of(whom), id)).transpose())?;
+            anyhow::Ok(Some(named.within_limits()))
+        };
+        Ok(joined(mode, read(ACCESS_XATTR, kind != Kind::Symlink)?, read(DEFAULT_XATTR, kind == Kind::Dir)?))
+    }
+
+    /// What a copy on this machine will be found to have. That lacks the users and groups that are unknown here.
+    pub(crate) fn known_part(&self, mode: u16, acls: &Acls) -> Result<(u16, Acls)> {
+        if acls.is_none() {
+            return Ok((mode, Acls::NONE));
+        }
+        let rename = |whom: &Named| {
+            self.id(database_of(whom), whom.name())?.map(|id| self.name(database_of(whom), id)).transpose()
+        };
+        let default = acls.default_acl().map(|acl| acl.clone().renamed(rename)).transpose()?;
+        Ok(joined(mode, Some(acls.access(mode).renamed(rename)?), default))
+    }
+
+    /// Gives `file` this mode, and these ACLs in place of any that it has. If its filesystem cannot hold them it gets a
+    /// [narrower mode](Acls::plain_mode).
+    pub fn set_mode_and_acls(&self, file: impl AsFd, kind: Kind, mode: u16, acls: &Acls) -> Result<()> {
+        let path = path_of(&file);
+        let set = |name, acl: Acl| {
+            let number = |whom: &Named| anyhow::Ok(self.id(database_of(whom), whom.name())?.map(|id| id.to_string()));
+            let acl = acl.renamed(number)?;
+            match setxattr(&path, name, &acl.to_xattr(), XattrFlags::empty()) {
+                // It is too long, or names an id that our user namespace lacks.
+                Err(Errno::NOSPC | Errno::TOOBIG | Errno::RANGE | Errno::INVAL) if !acl.named.is_empty() => Ok(None),
+                Err(Errno::NOTSUP) => Ok(None),
+                done => anyhow::Ok(done.map(|()| Some(acl.mode()))?),
+            }
+        };
+        let plain = acls.plain_mode(mode);
+        let digits = match set(ACCESS_XATTR, acls.access(mode))? {
+            // To remove an old ACL would give its mask to the group, until the mode was set.
+            None if acls.extend_mode() => set(ACCESS_XATTR, Acl::of_mode(plain))?,
+            digits => digits,
+        };
+        if kind == Kind::Dir && acls.default_acl().map_or(Ok(None), |acl| set(DEFAULT_XATTR, acl.clone()))?.is_none() {
+            match removexattr(&path, DEFAULT_XATTR) {
+                Err(Errno::NODATA | Errno::NOTSUP) => {}
+                removed => removed?,
+            }
+        }
+        Ok(chmod(&path, Mode::from_raw_mode(digits.map_or(plain, |digits| mode & !0o777 | digits).into()))?)
+    }
 }

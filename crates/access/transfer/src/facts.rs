@@ -1,6 +1,7 @@
 //! What a listing tells of each name.
 
 use pactfs_types::InodeId;
+use pactfs_types::acl::Acls;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ pub struct Facts {
     /// Zero for all but a file.
     pub size: u64,
     pub mode: u16,
+    pub acls: Acls,
     pub mtime_ns: i64,
     /// When it was last changed in any way. Nobody can set that back.
     pub ctime_ns: i64,

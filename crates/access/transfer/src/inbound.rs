@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Client, Files, Staged};
+use pactfs_types::acl::AclChange;
 use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, Removal, Stat, WriteAt, XattrChange};
 use pactfs_types::{Error, ErrorKind, FsPath, User};
 
@@ -31,8 +32,8 @@ pub struct StoredDestination {
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
-    /// Whether the top of an import lies in a set-group-id folder.
-    pub inherits_group: bool,
+    /// The folder from which an import inherits.
+    pub above: Option<Stat>,
     /// The transactions that were begun, less those that are known to have changed nothing.
     pub possible_commits: AtomicU64,
     pub progress: ProgressBar,
@@ -52,20 +53,20 @@ pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
 /// group makes a difference to somebody's rights: another could then let in people whom the original keeps out.
 fn inheriting_stamp(user: &User, original: &Facts) -> CopyAttributes {
     let mut stamp = stamp_by(user, original);
-    let has_groups_rights = original.mode >> 3 & 0o7 != original.mode & 0o7;
+    let has_groups_rights = original.acls.extend_mode() || original.mode >> 3 & 0o7 != original.mode & 0o7;
     stamp.group = stamp.group.filter(|_| has_groups_rights || original.mode & SET_GROUP_ID != 0);
     stamp.mode |= if original.kind == Kind::Dir { SET_GROUP_ID } else { 0 };
     stamp
 }
 
-/// Whether what is made at `path` inherits a group. Missing folders above it will pass on what they inherit.
-pub async fn inherits_group(files: &Files, path: &FsPath) -> Result<bool> {
+/// The nearest folder above `path` that exists. Missing ones will pass on the group and the ACL that they inherit from it.
+pub async fn folder_above(files: &Files, path: &FsPath) -> Result<Option<Stat>> {
     for folder in std::iter::successors(path.clone().without_final_slash().parent(), FsPath::parent) {
         if let Some(stat) = if_seen(files.stat(&folder).await)? {
-            return Ok(stat.mode & SET_GROUP_ID != 0);
+            return Ok(Some(stat));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// The same as [`stamp_by`] for something from a snapshot.
@@ -75,10 +76,11 @@ pub fn stamp_with_storage(user: &User, original: &Facts, floor: Storage) -> Copy
 }
 
 pub fn attribute_change(
-    CopyAttributes { mode, mtime_ns, owner, group, copies, coding }: CopyAttributes,
+    CopyAttributes { mode, acls, mtime_ns, owner, group, copies, coding }: CopyAttributes,
 ) -> AttributeChange {
     AttributeChange {
         mode: Some(mode),
+        acl: Some(Box::new(AclChange::Both(acls))),
         mtime_ns: Some(mtime_ns),
         owner,
         group,
@@ -139,10 +141,13 @@ impl DestinationTree for StoredDestination {
 
 impl StoredDestination {
     pub fn stamp(&self, original: &Facts) -> CopyAttributes {
-        match self.origin {
-            Origin::Local(_) if self.inherits_group => inheriting_stamp(&self.user, original),
-            Origin::Local(_) => stamp_by(&self.user, original),
-            Origin::Snapshot { floor, .. } => stamp_with_storage(&self.user, original, floor),
+        match (&self.origin, &self.above) {
+            (Origin::Local(_), Some(above)) => {
+                let stamp = if above.mode & SET_GROUP_ID == 0 { stamp_by } else { inheriting_stamp };
+                stamp(&self.user, original).below(&above.acls, original.kind)
+            }
+            (Origin::Local(_), None) => stamp_by(&self.user, original),
+            (Origin::Snapshot { floor, .. }, _) => stamp_with_storage(&self.user, original, *floor),
         }
     }
 

@@ -10,7 +10,7 @@
 //! | `mirror` | comparing them, many folders at once |
 //! | `compare` | comparing the bytes of files whose sizes and times are equal |
 //! | `local`, `accounts` | a tree on this machine, and the names of its owners |
-//! | `acl` | the mode that stands in for a local ACL |
+//! | `acl` | reading and setting the ACLs of local files |
 //! | `stored` | a tree in pactfs |
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
@@ -49,11 +49,10 @@ use pactfs_client::{Client, Files};
 use pactfs_types::op::{Detail, Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
 use pactfs_types::{Error, FsPath, InodeId, User};
 
-use crate::accounts::LocalAccounts;
-pub use crate::acl::mode_without_acl;
+pub use crate::accounts::LocalAccounts;
 use crate::facts::Storage;
 use crate::fence::Fence;
-use crate::inbound::{Origin, StoredDestination, attribute_change, inherits_group, stamp_with_storage};
+use crate::inbound::{Origin, StoredDestination, attribute_change, folder_above, stamp_with_storage};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
 use crate::local::LocalTree;
@@ -89,7 +88,7 @@ pub async fn import(
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
-        inherits_group: inherits_group(client, path).await?,
+        above: folder_above(client, path).await?,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };
@@ -146,7 +145,7 @@ pub async fn revive_tree(
         tree,
         origin,
         user,
-        inherits_group: false,
+        above: None,
         possible_commits: 0.into(),
         progress: progress.clone(),
     };
@@ -227,6 +226,7 @@ pub async fn export(
         false => error,
     };
     let tree = LocalTree::open_or_make(local, accounts).map_err(stopped)?;
+    let acls_above = tree.acls_above().map_err(stopped)?;
     // The snapshot comes after the turn, so that whoever writes last has the newest.
     let turn = ExportTurn::take(local, patience, on_wait).await;
     let _turn = turn.with_context(|| format!("cannot lock {}", local.display())).map_err(stopped)?;
@@ -241,6 +241,7 @@ pub async fn export(
             tree: tree.clone(),
             source: source.clone(),
             keeps_owners,
+            acls_above: acls_above.clone(),
             progress: progress.clone(),
             filesystems: Default::default(),
             fence: fence.clone(),

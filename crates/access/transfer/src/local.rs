@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use pactfs_types::acl::Acls;
 use pactfs_types::op::Kind;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, readlinkat, statat};
 
 use crate::accounts::{Database, LocalAccounts};
-use crate::acl::{mode_without_acl, mode_without_acl_in};
 use crate::facts::{Facts, FileId, Storage};
 use crate::listing::{Entries, Listing};
 use crate::tree::{SourceTree, TreeFolder, join, split};
@@ -26,15 +26,13 @@ pub struct LocalTree {
     top: Arc<File>,
     top_path: Arc<PathBuf>,
     pub accounts: Arc<LocalAccounts>,
-    /// Whether listings give each mode as its copy is to have it, [without any ACL](crate::acl).
-    is_source: bool,
 }
 
 impl LocalTree {
     pub fn open(path: &Path) -> Result<Self> {
         let top = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         ensure!(top.metadata()?.is_dir(), "{} is not a folder; `put` and `get` copy one file", path.display());
-        Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default(), is_source: true })
+        Ok(Self { top: top.into(), top_path: path.to_owned().into(), accounts: Arc::default() })
     }
 
     pub fn open_or_make(path: &Path, accounts: LocalAccounts) -> Result<Self> {
@@ -43,8 +41,15 @@ impl LocalTree {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                 bail!("cannot make {}: {error}", path.display())
             }
-            _ => Ok(Self { accounts: accounts.into(), is_source: false, ..Self::open(path)? }),
+            _ => Ok(Self { accounts: accounts.into(), ..Self::open(path)? }),
         }
+    }
+
+    /// Those of the folder that holds the top.
+    pub fn acls_above(&self) -> Result<Acls> {
+        let above = openat(&self.top, "..", CAUTIOUS | OFlags::DIRECTORY | OFlags::PATH, Mode::empty());
+        // Its owner may have closed the top to themselves.
+        above.map_or(Ok(Acls::NONE), |above| Ok(self.accounts.acls_of(above, Kind::Dir, 0)?.1))
     }
 
     /// For messages.
@@ -96,26 +101,24 @@ impl LocalTree {
                 continue;
             }
             let describe = || {
-                let mut stat = statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
+                let stat = statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)?;
                 let is_link = FileType::from_raw_mode(stat.st_mode) == FileType::Symlink;
-                if self.is_source && !is_link {
-                    stat.st_mode = mode_without_acl_in(&folder, name, stat.st_mode)?;
-                }
                 let target = is_link.then(|| readlinkat(&folder, name, Vec::new())).transpose()?;
                 let not_utf8 = "names and links in pactfs must be UTF-8; rename it";
                 let target = target.map(|target| target.into_string()).transpose().ok().context(not_utf8)?;
-                anyhow::Ok((name.to_str().ok().context(not_utf8)?.to_owned(), self.facts(&stat, target)?))
+                let (name, mut facts) = (name.to_str().ok().context(not_utf8)?, self.facts(&stat, target)?);
+                (facts.mode, facts.acls) = self.accounts.acls_in(&folder, name, facts.kind, facts.mode)?;
+                anyhow::Ok((name.to_owned(), facts))
             };
             let (name, facts) = describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?;
             entries.push(name, facts);
         }
-        let mut stat = fstat(&folder)?;
-        if self.is_source {
-            stat.st_mode = mode_without_acl(&folder, stat.st_mode)?;
-        }
-        Ok(Listing { itself: self.facts(&stat, None)?, entries })
+        let mut itself = self.facts(&fstat(&folder)?, None)?;
+        (itself.mode, itself.acls) = self.accounts.acls_of(&folder, Kind::Dir, itself.mode)?;
+        Ok(Listing { itself, entries })
     }
 
+    /// But for its ACLs.
     fn facts(&self, stat: &Stat, target: Option<String>) -> Result<Facts> {
         let kind = match FileType::from_raw_mode(stat.st_mode) {
             FileType::RegularFile => Kind::File,
@@ -129,6 +132,7 @@ impl LocalTree {
             kind,
             size: if kind == Kind::File { stat.st_size as u64 } else { 0 },
             mode: stat.st_mode as u16 & 0o7777,
+            acls: Acls::NONE,
             mtime_ns: stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64),
             ctime_ns: stat.st_ctime.saturating_mul(1_000_000_000).saturating_add(stat.st_ctime_nsec as i64),
             owner: self.accounts.name(Database::Users, stat.st_uid)?,

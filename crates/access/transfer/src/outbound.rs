@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{FileRange, TO_THE_END};
+use pactfs_types::acl::Acls;
 use pactfs_types::op::Kind;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps, Uid};
@@ -34,6 +35,8 @@ pub struct LocalDestination {
     pub tree: LocalTree,
     pub source: StoredTree,
     pub keeps_owners: bool,
+    /// Those of the folder that holds the tree.
+    pub acls_above: Acls,
     pub progress: ProgressBar,
     /// A folder on each of the filesystems that the copy lies on, by device.
     pub filesystems: Mutex<BTreeMap<u64, OwnedFd>>,
@@ -59,7 +62,9 @@ impl DestinationTree for LocalDestination {
     fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes> {
         let keeps = |database, name| anyhow::Ok(self.keeps_owners && self.tree.accounts.id(database, name)?.is_some());
         let keeps_owner = keeps(Database::Users, &original.owner)?;
-        Ok(CopyAttributes::new(original, keeps_owner, keeps(Database::Groups, &original.group)?))
+        let stamp = CopyAttributes::new(original, keeps_owner, keeps(Database::Groups, &original.group)?);
+        let (mode, acls) = self.tree.accounts.known_part(stamp.mode, &stamp.acls)?;
+        Ok(CopyAttributes { mode, acls, ..stamp }.below(&self.acls_above, original.kind))
     }
 
     fn is_anothers(&self, copy: &Facts) -> bool {
@@ -238,7 +243,7 @@ fn set_stamp(tree: &LocalTree, folder: &OwnedFd, name: &str, kind: Kind, stamp: 
     let itself = format!("/proc/self/fd/{}", it.as_raw_fd());
     fs::utimensat(fs::CWD, &itself, &times, AtFlags::empty())?;
     if !is_link {
-        fs::chmod(&itself, Mode::from_raw_mode(stamp.mode.into()))?;
+        tree.accounts.set_mode_and_acls(&it, kind, stamp.mode, &stamp.acls)?;
     }
     Ok(())
 }

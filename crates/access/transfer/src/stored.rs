@@ -76,13 +76,14 @@ impl SourceTree for StoredTree {
 }
 
 pub fn facts(
-    Stat { kind, size, mode, mtime_ns, ctime_ns, owner, group, target, copies, coding, inode, links, .. }: Stat,
+    Stat { kind, size, mode, acls, mtime_ns, ctime_ns, owner, group, target, copies, coding, inode, links, .. }: Stat,
 ) -> Facts {
     let size = if kind == Kind::File { size } else { 0 };
     Facts {
         kind,
         size,
         mode,
+        acls,
         mtime_ns,
         ctime_ns,
         owner,

@@ -1,6 +1,7 @@
 //! The interface between the comparison and the two kinds of tree.
 
 use anyhow::Result;
+use pactfs_types::acl::Acls;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 
@@ -11,6 +12,7 @@ use crate::listing::Listing;
 #[derive(Clone, Debug)]
 pub struct CopyAttributes {
     pub mode: u16,
+    pub acls: Acls,
     pub mtime_ns: i64,
     pub owner: Option<String>,
     pub group: Option<String>,
@@ -24,6 +26,7 @@ impl CopyAttributes {
         let is_safe = original.kind == Kind::Dir || (keeps_owner && keeps_group);
         Self {
             mode: if is_safe { original.mode } else { original.mode & 0o1777 },
+            acls: original.acls.clone(),
             mtime_ns: original.mtime_ns,
             owner: keeps_owner.then(|| original.owner.clone()),
             group: keeps_group.then(|| original.group.clone()),
@@ -32,8 +35,14 @@ impl CopyAttributes {
         }
     }
 
+    /// The same in a tree whose top lies in a folder with these ACLs. See [`Acls::of_copy`].
+    pub fn below(self, above: &Acls, kind: Kind) -> Self {
+        let (mode, acls) = above.of_copy(kind, self.mode, &self.acls);
+        Self { mode, acls, ..self }
+    }
+
     pub fn is_on(&self, copy: &Facts) -> bool {
-        (self.mode, self.mtime_ns) == (copy.mode, copy.mtime_ns)
+        (self.mode, &self.acls, self.mtime_ns) == (copy.mode, &copy.acls, copy.mtime_ns)
             && self.owner.as_ref().is_none_or(|owner| *owner == copy.owner)
             && self.group.as_ref().is_none_or(|group| *group == copy.group)
             && self.copies.is_none_or(|copies| copies == copy.storage.copies)

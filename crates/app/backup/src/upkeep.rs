@@ -67,7 +67,7 @@ impl Marker {
                     for (key, value) in rows {
                         match (kind, offset_in(&key)) {
                             (TableKind::Names, Some(_)) => _ = blobs.insert(decode::<SavedSpan>(&value)?.piece.blob),
-                            (TableKind::Names, None) => _ = decode::<SavedName>(&value)?,
+                            (TableKind::Names, None) => _ = SavedName::from_row(&value)?,
                             (TableKind::Pieces, _) => _ = decode::<CountedPiece>(&value)?,
                         }
                     }

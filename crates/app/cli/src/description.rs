@@ -15,6 +15,9 @@ pub struct Description {
     /// Seconds since 1970.
     pub mtime: f64,
     pub mode: u16,
+    /// Whether it has an access or a default ACL.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub acl: bool,
     pub owner: String,
     pub group: String,
     pub links: u32,
@@ -33,13 +36,14 @@ impl Description {
         let version = stat.version();
         let coding_after_s = stat.coding.after_s();
         let coding = coding_after_s.map(|_| stat.coding.to_string());
-        let op::Stat { kind, size, mode, owner, group, copies, target, mtime_ns, links, .. } = stat;
+        let op::Stat { kind, size, mode, acls, owner, group, copies, target, mtime_ns, links, .. } = stat;
         Self {
             name,
             kind,
             size,
             mtime: mtime_ns as f64 / 1e9,
             mode,
+            acl: !acls.is_none(),
             owner,
             group,
             links,
@@ -73,7 +77,7 @@ impl Description {
                 rights[at] = if rights[at] == 'x' { letter } else { letter.to_ascii_uppercase() };
             }
         }
-        std::iter::once(kind).chain(rights).collect()
+        std::iter::once(kind).chain(rights).chain(self.acl.then_some('+')).collect()
     }
 
     pub fn name_and_target(&self) -> String {

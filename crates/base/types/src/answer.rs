@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::acl::{Acls, Permissions};
 use crate::coding::Coding;
 use crate::kind::Kind;
 use crate::open_files::FileVersion;
@@ -108,11 +109,21 @@ pub struct Stat {
     /// How many edits the transaction that asks has made to the file. Those after [`crate::op::Op::ExpectOpen`], which are its
     /// mount's, count only for [all fields](crate::op::Fields::All). The mount asks for fewer, and so tells commands' edits from its own.
     pub edits: u32,
-    #[serde(with = "crate::format::Since::<4>")]
     pub coding: Coding,
+    /// With an access ACL, the middle digit of `mode` is its mask.
+    pub acls: Acls,
 }
 
 impl Stat {
+    pub fn permissions(&self) -> Permissions<'_> {
+        Permissions { owner: &self.owner, group: &self.group, mode: self.mode, acls: &self.acls }
+    }
+
+    /// See [`Acls::plain_mode`].
+    pub fn plain_mode(&self) -> u16 {
+        self.acls.plain_mode(self.mode)
+    }
+
     pub fn file_version(&self) -> FileVersion {
         FileVersion { by: self.changed_by, edits: self.edits }
     }

@@ -120,7 +120,7 @@ pub struct LocatedFile {
     pub located: Located,
 }
 
-/// Whether every user may read a file of this mode, which lies below folders of these modes.
+/// Whether every user may read a file of this [plain mode](Stat::plain_mode), which lies below folders of these.
 pub fn is_public(mode: u16, mut folder_modes: impl Iterator<Item = u16>) -> bool {
     mode & 0o444 == 0o444 && folder_modes.all(|mode| mode & 0o111 == 0o111)
 }

@@ -104,7 +104,7 @@ impl Identity {
 pub struct User {
     pub name: String,
     pub groups: Vec<String>,
-    /// Passes every check of owner, group and mode.
+    /// Passes every check of owner, group, mode and ACL.
     pub superuser: bool,
 }
 
@@ -128,16 +128,6 @@ impl User {
 
     pub fn is_in(&self, group: &str) -> bool {
         self.primary_group() == group || self.groups.iter().any(|own| own == group)
-    }
-
-    /// Whether a mode gives it all of `access`, which has the bits of one octal digit.
-    pub fn is_allowed(&self, owner: &str, group: &str, mode: u16, access: u16) -> bool {
-        let shift = match () {
-            () if self.name == owner => 6,
-            () if self.is_in(group) => 3,
-            () => 0,
-        };
-        self.superuser || (mode >> shift) & access == access
     }
 
     /// Whether it is in every group that `other` is in.

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 pub mod accounts;
+pub mod acl;
 mod answer;
 pub mod audit;
 mod backoff;

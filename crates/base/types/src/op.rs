@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::acl::{AclChange, Acls};
 pub use crate::answer::{
     Answer, BaseLayout, Entry, Extent, FileMap, Listing, Located, LocatedBlock, NamedSnapshot, ReadVersion, Stat,
     Xattrs,
@@ -31,7 +32,7 @@ pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
 pub const USER_NOTE_BYTES_MAX: usize = 4 << 10;
 /// The most that the names and values of one inode's extended attributes may add up to, as on ext4.
 pub const XATTR_BYTES_MAX: usize = 4 << 10;
-/// Begins the name of every extended attribute. Linux's other namespaces grant rights, which we would not enforce.
+/// Begins the name of every extended attribute. Linux's other namespaces grant rights, and ACLs are part of the inode.
 pub const XATTR_PREFIX: &str = "user.";
 /// The most entries or extents in one answer.
 pub const PAGE_MAX: u32 = 4096;
@@ -82,13 +83,16 @@ pub enum Op {
     },
     ListSnapshots,
 
+    /// A default ACL narrows the `mode` of whatever is made. With no `mode`, that ACL alone decides, or else a umask of 022.
+    ///
     /// With `parents`, as `mkdir -p`, which does not conflict with another transaction that makes the same folders.
     Mkdir {
         path: FsPath,
         parents: bool,
         mode: Option<u16>,
     },
-    /// As open(2) with `O_CREAT`: unless it would refuse what exists, it follows a link in the last part too.
+    /// As open(2) with `O_CREAT`: unless it would refuse what exists, it follows a link in the last part too. A new
+    /// file may be written for the rest of the step, whatever its mode.
     Create {
         path: FsPath,
         if_exists: IfExists,
@@ -382,6 +386,9 @@ pub enum Op {
         inode: InodeId,
         version: FileVersion,
     },
+    /// For the rest of the step, a mode that is given for something new loses these bits, unless its folder has a default ACL.
+    /// Since format 8.
+    Umask(u16),
 }
 
 /// Nothing is stored below this.
@@ -429,6 +436,7 @@ impl Op {
                 | Self::ListSchedules
                 | Self::Totals { .. }
                 | Self::Confine { .. }
+                | Self::Umask(_)
                 | Self::ExpectVersion { .. }
         )
     }
@@ -556,11 +564,22 @@ pub struct AttributeChange {
     /// Whether a symbolic link in the last part of the path is changed itself, rather than followed.
     pub of_link: bool,
     /// Inherited as `copies` is.
-    #[serde(with = "crate::format::Since::<4>")]
     pub coding: Option<Coding>,
+    /// It is applied after `mode`.
+    pub acl: Option<Box<AclChange>>,
 }
 
 impl AttributeChange {
+    /// For a copy that was made with its original's `mode`. It replaces what that has inherited, if the original has ACLs.
+    pub fn of_copy(mode: u16, acls: Acls) -> Self {
+        let acl = (!acls.is_none()).then(|| Box::new(AclChange::Both(acls)));
+        Self { mode: acl.as_ref().map(|_| mode), acl, ..Self::default() }
+    }
+
+    pub fn sets_only_times(&self) -> bool {
+        matches!(self, Self { mode: None, owner: None, group: None, copies: None, coding: None, acl: None, .. })
+    }
+
     /// For bytes that were written at this time by the writer's clock.
     pub fn written_at(time_ns: i64) -> Self {
         Self { mtime_ns: Some(time_ns), ctime_ns: Some(time_ns), ..Self::default() }

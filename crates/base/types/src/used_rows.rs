@@ -126,7 +126,7 @@ pub struct BytesVersion {
 pub enum InodeChange {
     /// Its times, or its count of links.
     Times,
-    /// Its mode, owner or group.
+    /// Its mode, ACLs, owner or group.
     Permissions,
     /// A file's bytes.
     Bytes,

@@ -14,7 +14,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use pactfs_job_api::spec::{Glob, glob_parts};
+use pactfs_transfer::LocalAccounts;
 use pactfs_types::Error;
+use pactfs_types::op::Kind;
 use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags};
 
 /// Each takes memory in the worker and in the coordinator until the commit.
@@ -156,7 +158,12 @@ impl WorkingFolder {
         }
         let itself = self.open_below(path, OFlags::PATH).map_err(|why| blame(path, why))?;
         let entry = match itself.metadata()? {
-            found if found.is_dir() => OutputEntry::Folder { mode: permissions(&found) },
+            found if found.is_dir() => {
+                // Other tasks may make the same folder, so it cannot be given an ACL afterwards.
+                let read = LocalAccounts::by_number().acls_of(&itself, Kind::Dir, permissions(&found));
+                let (mode, acls) = read.map_err(io::Error::other)?;
+                OutputEntry::Folder { mode: acls.plain_mode(mode) }
+            }
             found if found.is_file() => OutputEntry::File { bytes: found.len() },
             found if found.is_symlink() => {
                 let target = rustix::fs::readlinkat(&itself, c"", Vec::new())?.into_string();

@@ -6,12 +6,13 @@
 //! round trip.
 //!
 //! We follow only the commonest operations, on plain files and on folders that their owner may write. After any other
-//! change we forget everything, since that change may have reached one of these folders through a link.
+//! change we forget everything, since that change may have reached one of these folders through a link. A default ACL
+//! that keeps owners out of their own new files proves us wrong. The transaction then fails at a later step.
 
 use std::collections::BTreeMap;
 
 use pactfs_types::FsPath;
-use pactfs_types::op::{AttributeChange, FILE_BYTES_MAX, IfExists, Kind, Op, Removal, Step, WriteAt};
+use pactfs_types::op::{FILE_BYTES_MAX, IfExists, Kind, Op, Removal, Step, WriteAt};
 
 /// A larger step is not deferred, because many deferred steps share one request.
 const STEP_OPS_MAX: usize = 8;
@@ -76,10 +77,7 @@ impl NewFolders {
             }
             Op::Write { path, at: WriteAt::Offset(offset), .. }
                 if self.is_file(path) && *offset < FILE_BYTES_MAX / 2 => {}
-            Op::SetAttributes {
-                path,
-                change: AttributeChange { mode: None, owner: None, group: None, copies: None, coding: None, .. },
-            } if self.is_file(path) => {}
+            Op::SetAttributes { path, change } if change.sets_only_times() && self.is_file(path) => {}
             Op::Rename { from, to, replace } if self.is_file(from) && self.takes_file(to, *replace) => {
                 self.known.remove(from);
                 self.known.insert(to.clone(), Kind::File);
@@ -114,6 +112,7 @@ fn gives_owner(mode: Option<u16>, rights: u16) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use pactfs_types::op::AttributeChange;
     use std::sync::Arc;
 
     use pactfs_namespace::{Sequencer, Snapshot, Transaction};

@@ -33,8 +33,7 @@ pub async fn list(
         };
         (more, after) = (page.more, page.entries.last().map(|last| last.name.clone()));
         for (name, stat) in page.entries.into_iter().filter_map(|entry| Some((entry.name, entry.stat?))) {
-            let is_open =
-                stat.kind == Kind::Dir && user.is_allowed(&stat.owner, &stat.group, stat.mode, READ_AND_SEARCH);
+            let is_open = stat.kind == Kind::Dir && stat.permissions().allow_in_folder(&user, READ_AND_SEARCH);
             if is_open && name.starts_with(input.prefix.as_deref().unwrap_or_default()) {
                 let creation_date = Some(time_of(stat.atime_ns).into());
                 buckets.push(dto::Bucket { name: Some(name), creation_date, bucket_region: None });

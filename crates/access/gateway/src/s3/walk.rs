@@ -309,6 +309,7 @@ mod tests {
             changed_before_job: at,
             rewritten: at,
             edits: 0,
+            acls: Default::default(),
             coding,
         }
     }

@@ -96,14 +96,16 @@ impl ViewNodes {
         path: FsPath,
         FoundPath { stat, may_read, .. }: FoundPath,
     ) -> Result<(FileAttr, NodeBody)> {
-        let is_public = stat.mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || stat.mode & 0o101 == 0o101);
+        // It shows no ACL, and `cp -p` must not give a mask to a group.
+        let mode = stat.plain_mode();
+        let is_public = mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || mode & 0o101 == 0o101);
         let content = may_read.then_some((stat.inode, stat.changed_by));
         let uid =
             if is_public && content.is_some() && !view.owns_all { Uid::effective().as_raw() } else { view.account };
         let perm = match stat.kind {
-            Kind::File if content.is_none() => stat.mode & !0o700,
-            Kind::File if stat.mode & 0o111 == 0 => stat.mode | 0o400,
-            Kind::File | Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => stat.mode | 0o500,
+            Kind::File if content.is_none() => mode & !0o700,
+            Kind::File if stat.mode & 0o111 == 0 => mode | 0o400,
+            Kind::File | Kind::Dir | Kind::Symlink | Kind::Fifo | Kind::Socket => mode | 0o500,
         };
         let identity = match content {
             Some(content) => {

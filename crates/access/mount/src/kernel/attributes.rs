@@ -7,10 +7,11 @@ use std::time::Duration;
 use fuser::asynchronous::{Result, StatfsResponse};
 use fuser::{AccessFlags, Errno, FileAttr, FileHandle, INodeNo, SetAttr, XattrFlags};
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::op::{Kind, Rights, Stat, XattrChange, Xattrs};
+use pactfs_types::op::{AttributeChange, Kind, Rights, Stat, XattrChange, Xattrs};
 use pactfs_types::{NAME_BYTES_MAX, block_manager};
 
 use super::KernelRequests;
+use crate::acls::AclName;
 use crate::attributes::{TRANSFER_BYTES, bare_folder};
 use crate::call::Call;
 use crate::changes::{takes_owner, xattr_name};
@@ -85,10 +86,7 @@ impl KernelRequests {
                 None => {
                     let Some(change) = self.owner_ids.change(&asked, &self.tree.shown(&node)) else { return Ok(()) };
                     let takes_owner = takes_owner(&asked) || change.owner.is_some() || change.group.is_some();
-                    match self.tree.set_attributes(&*self.changer(request).await?, &node, change, takes_owner).await {
-                        Err(FuseError(Errno::EACCES)) if takes_owner => Err(FuseError(Errno::EPERM)),
-                        set => set,
-                    }
+                    self.set_attributes(request, &node, change, takes_owner).await
                 }
             }
         };
@@ -99,6 +97,19 @@ impl KernelRequests {
         )?;
         let (stat, told_size) = (self.tree.shown(&node), node.state.lock().told_size);
         Ok(self.attributes(&Stat { size: told_size.unwrap_or(stat.size), ..stat }))
+    }
+
+    async fn set_attributes(
+        &self,
+        request: &Call,
+        node: &Arc<Node>,
+        change: AttributeChange,
+        takes_owner: bool,
+    ) -> fault::Result<()> {
+        match self.tree.set_attributes(&*self.changer(request).await?, node, change, takes_owner).await {
+            Err(FuseError(Errno::EACCES)) if takes_owner => Err(FuseError(Errno::EPERM)),
+            set => set,
+        }
     }
 
     async fn set_size(
@@ -136,17 +147,43 @@ impl KernelRequests {
     }
 
     pub async fn getxattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+        if let Some(acl) = AclName::parse(name) {
+            let stat = self.stat_for_acls(request, ino).await?;
+            return stat.and_then(|stat| acl.value(&stat, &self.owner_ids)).ok_or(Errno::NO_XATTR);
+        }
         let name = xattr_name(name)?;
         let xattrs = self.xattrs(request, ino).await?;
         xattrs.get(name).map(|value| value.to_vec()).ok_or(Errno::NO_XATTR)
     }
 
     pub async fn listxattr(&self, request: &Call, ino: INodeNo) -> Result<Vec<u8>> {
-        match self.xattrs(request, ino).await {
+        // The lookup that came before this is still recent.
+        let stat = self.stat_for_acls(request, ino).await;
+        let (stat, xattrs) = match (stat, self.xattrs(request, ino).await) {
             // `ls -l` asks this of every file.
-            Err(FuseError(Errno::EACCES)) => Ok(Vec::new()),
-            xattrs => Ok(xattrs?.into_keys().flat_map(|name| name.into_bytes().into_iter().chain([0])).collect()),
+            (stat, Err(FuseError(Errno::EACCES))) => (stat.ok().flatten(), Xattrs::new()),
+            (stat, xattrs) => (stat?, xattrs?),
+        };
+        let acls = stat.iter().flat_map(AclName::all_on).map(str::to_owned);
+        Ok(acls.chain(xattrs.into_keys()).flat_map(|name| name.into_bytes().into_iter().chain([0])).collect())
+    }
+
+    /// Nothing for a folder of our own.
+    async fn stat_for_acls(&self, request: &Call, ino: INodeNo) -> Result<Option<Stat>> {
+        let tenant = self.caller(request).await?;
+        if is_past(ino.0) {
+            return Ok(self.tree.snapshots.node(ino).ok().map(|node| node.stat));
         }
+        self.answer(request, self.tree.recent_stat(tenant, &self.tree.node(ino)?, request.thread).await).map(Some)
+    }
+
+    async fn change_acl(&self, request: &Call, ino: INodeNo, acl: AclName, value: Option<&[u8]>) -> Result<()> {
+        let (node, change) = (self.tree.node(ino)?, acl.change(value, &self.owner_ids)?);
+        // `cp -a` removes the default ACL of every folder that it makes.
+        if value.is_none() && self.stat_for_acls(request, ino).await?.is_some_and(|stat| acl.of(&stat).is_none()) {
+            return Ok(());
+        }
+        self.answer(request, self.set_attributes(request, &node, change, true).await)
     }
 
     async fn xattrs(&self, request: &Call, ino: INodeNo) -> fault::Result<Xattrs> {
@@ -165,6 +202,9 @@ impl KernelRequests {
         value: &[u8],
         flags: XattrFlags,
     ) -> Result<()> {
+        if let Some(acl) = AclName::parse(name) {
+            return self.change_acl(request, ino, acl, Some(value)).await;
+        }
         let (name, value) = (xattr_name(name)?, value.to_vec().into());
         let change = match flags {
             XattrFlags::XATTR_CREATE => XattrChange::Create(value),
@@ -175,6 +215,9 @@ impl KernelRequests {
     }
 
     pub async fn removexattr(&self, request: &Call, ino: INodeNo, name: &OsStr) -> Result<()> {
+        if let Some(acl) = AclName::parse(name) {
+            return self.change_acl(request, ino, acl, None).await;
+        }
         let (name, node) = (xattr_name(name)?, self.tree.node(ino)?);
         Ok(self.tree.change_xattr(&*self.changer(request).await?, &node, name, XattrChange::Remove).await?)
     }

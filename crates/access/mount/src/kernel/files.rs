@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::asynchronous::Result;
-use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, Mode, OpenFlags};
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, LockOwner, OpenFlags};
 use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_NONBLOCK, O_RDONLY, O_TRUNC, O_WRONLY};
 use pactfs_types::op::{Kind, Rights};
 use pactfs_types::open_files::{LockKind, OpenAccess};
@@ -14,7 +14,7 @@ use crate::call::Call;
 use crate::door::DOOR_HANDLE;
 use crate::fault::{self, FuseError};
 use crate::locks::{Locking, WHOLE_FILE};
-use crate::names::TRIES_MAX;
+use crate::names::{NewMode, TRIES_MAX};
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
@@ -33,11 +33,11 @@ impl KernelRequests {
         request: &Call,
         parent: INodeNo,
         name: &OsStr,
-        mode: Mode,
+        mode: NewMode,
         flags: OpenFlags,
     ) -> Result<(KernelEntry, FileHandle)> {
         self.tree.threads.end_path(request.thread);
-        let file = self.create_or_open(request, &self.link_at(parent, name)?, mode.bits(), flags).await;
+        let file = self.create_or_open(request, &self.link_at(parent, name)?, mode, flags).await;
         let file = self.answer_with_retry(request, file, second_try(opening(request, flags)))?;
         self.tree.note_if_log(&file.node, flags);
         Ok((self.entry(&file.node), file.handle))
@@ -48,7 +48,7 @@ impl KernelRequests {
         &self,
         request: &Call,
         link: &Link,
-        mode: u16,
+        mode: NewMode,
         flags: OpenFlags,
     ) -> fault::Result<Arc<OpenFile>> {
         let (tree, tenant, thread) = (&self.tree, self.caller(request).await?, request.thread);

@@ -136,6 +136,8 @@ impl KernelRequests {
 
     pub fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
         let needs = InitFlags::FUSE_EXPLICIT_INVAL_DATA | InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        // A default ACL overrides the umask, so the coordinator applies that.
+        let needs = needs | InitFlags::FUSE_DONT_MASK;
         config.add_capabilities(needs).map_err(|_| io::Error::other("a mount needs Linux 5.9 or later"))?;
         // A kernel that refuses these is only slower. Without the second it asks for an extended attribute at every write.
         for wish in [InitFlags::FUSE_PARALLEL_DIROPS, InitFlags::FUSE_HANDLE_KILLPRIV_V2] {

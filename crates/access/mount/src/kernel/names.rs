@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use fuser::asynchronous::Result;
-use fuser::{Errno, FileType, INodeNo, Mode, RenameFlags};
+use fuser::{Errno, FileType, INodeNo, RenameFlags};
 use pactfs_types::FsPath;
 use pactfs_types::op::{IfExists, Kind, Op, Removal, Step};
 
@@ -14,6 +14,7 @@ use crate::attributes::bare_folder;
 use crate::call::Call;
 use crate::door::DOOR_FOLDER;
 use crate::fault::{self, FuseError};
+use crate::names::NewMode;
 use crate::nodes::{Link, Name};
 use crate::snapshots::{READ_ONLY, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME, is_past};
 use crate::tenants::Tenants;
@@ -87,9 +88,9 @@ impl KernelRequests {
         Ok(self.answer(request, target)?.into())
     }
 
-    pub async fn mkdir(&self, request: &Call, parent: INodeNo, name: &OsStr, mode: Mode) -> Result<KernelEntry> {
-        let mkdir = |path| Op::Mkdir { path, parents: false, mode: Some(mode.bits()) };
-        self.make(request, self.link_at(parent, name), (Kind::Dir, mode.bits()), mkdir).await
+    pub async fn mkdir(&self, request: &Call, parent: INodeNo, name: &OsStr, mode: NewMode) -> Result<KernelEntry> {
+        let mkdir = |path| Op::Mkdir { path, parents: false, mode: Some(mode.mode) };
+        self.make(request, self.link_at(parent, name), (Kind::Dir, mode), mkdir).await
     }
 
     pub async fn mknod(
@@ -98,17 +99,17 @@ impl KernelRequests {
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
-        mode: Mode,
+        mode: NewMode,
     ) -> Result<KernelEntry> {
-        let (kind, mode) = match kind {
-            FileType::RegularFile => (Kind::File, mode.bits()),
-            FileType::NamedPipe => (Kind::Fifo, mode.bits()),
-            FileType::Socket => (Kind::Socket, mode.bits()),
+        let kind = match kind {
+            FileType::RegularFile => Kind::File,
+            FileType::NamedPipe => Kind::Fifo,
+            FileType::Socket => Kind::Socket,
             _ => return Err(Errno::EPERM),
         };
         let mknod = |path| match kind {
-            Kind::File => Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode) },
-            _ => Op::Mknod { path, kind, mode },
+            Kind::File => Op::Create { path, if_exists: IfExists::Refuse, mode: Some(mode.mode) },
+            _ => Op::Mknod { path, kind, mode: mode.mode },
         };
         self.make(request, self.link_at(parent, name), (kind, mode), mknod).await
     }
@@ -117,15 +118,17 @@ impl KernelRequests {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
         let target =
             self.tree.site_links.stored(&self.caller(request).await?.files, target).await.map_err(FuseError::from)?;
-        self.make(request, self.link_at(parent, name), (Kind::Symlink, 0o777), |path| Op::Symlink { target, path })
-            .await
+        self.make(request, self.link_at(parent, name), (Kind::Symlink, NewMode { mode: 0o777, umask: 0 }), |path| {
+            Op::Symlink { target, path }
+        })
+        .await
     }
 
     async fn make(
         &self,
         request: &Call,
         link: fault::Result<Link>,
-        what: (Kind, u16),
+        what: (Kind, NewMode),
         make: impl FnOnce(FsPath) -> Op,
     ) -> Result<KernelEntry> {
         let made = self.tree.make(&*self.changer(request).await?, &link?, what, make, |_| Step::new()).await;

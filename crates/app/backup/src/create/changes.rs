@@ -10,7 +10,7 @@ use pactfs_client::{Client, Difference, Files, Method};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Entry, Kind, Listing, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 
-use crate::stored::objects::{Target, decode};
+use crate::stored::objects::Target;
 use crate::stored::rows::{SavedName, SavedStat, name_key, offset_in, tree_at};
 use crate::stored::table::{PagedTable, Row};
 
@@ -92,7 +92,7 @@ async fn merge_join(rows: BoxStream<'static, Result<Row>>, mut news: Walk) -> Re
             if is.is_some() {
                 new = news.try_next().await?;
             }
-            let was = was.map(|(key, row)| decode::<SavedName>(&row).map(|name| (key, name.stat))).transpose()?;
+            let was = was.map(|(key, row)| SavedName::from_row(&row).map(|name| (key, name.stat))).transpose()?;
             let old_size = was.as_ref().map_or(0, |(_, stat)| stat.size);
             let change = match (was, is) {
                 (Some((_, was)), Some((_, is))) if was == is => continue,

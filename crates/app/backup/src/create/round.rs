@@ -57,7 +57,7 @@ pub async fn run_round(
     for (key, value) in &old_rows {
         match offset_in(key) {
             Some(_) => old_spans.push(decode(value)?),
-            None => tables.files -= u64::from(decode::<SavedName>(value)?.stat.kind != Kind::Dir),
+            None => tables.files -= u64::from(SavedName::from_row(value)?.stat.kind != Kind::Dir),
         }
     }
     let blocks = inspected.iter().flat_map(|it| &it.extents).map(|extent| extent.1);
@@ -85,7 +85,7 @@ pub async fn run_round(
             }
         }
         tables.files += u64::from(name.stat.kind != Kind::Dir);
-        names.insert(key, Some(encode(&name)));
+        names.insert(key, Some(name.into_row()));
     }
     let sent = sender.send(wanted, tables).await?;
 

@@ -20,7 +20,7 @@ use self::draft::{Draft, Note, PRIVATE, draft_folder, run_in_parts};
 use self::plan::{Planner, ROUND_FILE_BYTES, ROUND_ROW_BYTES, set_attributes, set_xattrs};
 use self::shared_root::{admits_more_than, check_admits_no_more, is_root_empty, takes_saved_attributes};
 use crate::stored::catalog::Point;
-use crate::stored::objects::{PointId, Target, decode};
+use crate::stored::objects::{PointId, Target};
 use crate::stored::rows::{SavedName, name_and_spans, name_key, path_in, tree_at};
 use crate::stored::table::Row;
 
@@ -176,7 +176,7 @@ async fn restore_noting(
 
 async fn saved_name(target: &Target, point: &Point, path: &FsPath) -> Result<SavedName> {
     let row = point.tables.names.scan(target, name_and_spans(&name_key(path.as_str()))).await?.try_next().await?;
-    decode(&row.with_context(|| format!("point {} has no {path}", point.id))?.1)
+    SavedName::from_row(&row.with_context(|| format!("point {} has no {path}", point.id))?.1)
 }
 
 /// Makes the missing folders above `path` as they were, since their owners and modes may be all that keeps it private.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use pactfs_types::FsPath;
+use pactfs_types::acl::AclChange;
 use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, SYSTEM_FOLDER, XattrChange};
 
 use crate::scratch::Scratch;
@@ -71,7 +72,7 @@ impl Planner {
                 file_bytes += u64::from(span.bytes);
                 self.add_span(&mut round, offset, span)?;
             } else {
-                let name: SavedName = decode(&value)?;
+                let name = SavedName::from_row(&value)?;
                 row_bytes += name.xattrs.len() * key.len();
                 self.add_name(&mut round, key, name)?;
             }
@@ -153,6 +154,7 @@ pub fn set_attributes(path: FsPath, stat: SavedStat) -> Op {
     let has_policy = matches!(stat.kind, Kind::File | Kind::Dir);
     let change = AttributeChange {
         mode: Some(stat.mode),
+        acl: Some(Box::new(AclChange::Both(stat.acls))),
         owner: Some(stat.owner),
         group: Some(stat.group),
         mtime_ns: Some(stat.mtime_ns),

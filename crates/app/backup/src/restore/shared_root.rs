@@ -28,11 +28,13 @@ pub async fn is_root_empty(client: &Client) -> Result<bool> {
 pub async fn check_admits_no_more(client: &Client, folder: &FsPath, from: &FsPath, saved: &SavedStat) -> Result<()> {
     let SavedStat { owner, group, .. } = saved;
     // The advice gives nobody a bit that the folder lacks now.
-    let mode = saved.mode & (client.stat(folder).await?.mode | !0o777);
+    let now = client.stat(folder).await?;
+    let mode = saved.acls.plain_mode(saved.mode) & (now.plain_mode() | !0o777);
+    let without_acl = if now.acls.extend_mode() { format!("`pactfs setfacl -b {folder}`, ") } else { String::new() };
     ensure!(
         !admits_more_than(client, folder, saved).await?,
         "{folder} lets in users whom the point's {from} kept out. Restore to a new name, or first run \
-         `pactfs chown {owner}:{group} {folder}` and `pactfs chmod {mode:o} {folder}`"
+         {without_acl}`pactfs chown {owner}:{group} {folder}` and `pactfs chmod {mode:o} {folder}`"
     );
     Ok(())
 }
@@ -40,7 +42,12 @@ pub async fn check_admits_no_more(client: &Client, folder: &FsPath, from: &FsPat
 pub async fn admits_more_than(client: &Client, folder: &FsPath, saved: &SavedStat) -> Result<bool> {
     let now = client.stat(folder).await?;
     let has_new_owner = now.owner != saved.owner && now.owner != client.whoami().await?.name;
-    Ok(admits_more(now.mode, saved.mode, has_new_owner, now.group != saved.group))
+    if !has_new_owner && (now.mode, &now.group, &now.acls) == (saved.mode, &saved.group, &saved.acls) {
+        return Ok(false);
+    }
+    // An ACL may give anybody what its mask allows.
+    let has_new_group = now.group != saved.group || now.acls.extend_mode();
+    Ok(admits_more(now.mode, saved.acls.plain_mode(saved.mode), has_new_owner, has_new_group))
 }
 
 fn admits_more(present: u16, saved: u16, has_new_owner: bool, has_new_group: bool) -> bool {

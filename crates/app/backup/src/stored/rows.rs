@@ -5,12 +5,17 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use pactfs_types::acl::Acls;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{Kind, Stat, Xattrs};
 use pactfs_types::{BlockId, InodeId, Position, TxnId};
 use serde::{Deserialize, Serialize};
 
-use super::objects::{Blob, encode};
+use super::objects::{Blob, decode, encode};
+
+/// A row has a name's ACLs among its extended attributes, under this name. So the target's format stays as it was, and a
+/// release that knows no ACLs stops at such a row, where it would otherwise give the mask to the group.
+const ACLS_XATTR: &str = "pactfs.acls";
 
 /// What a listing says of a name. If none of it has changed, neither have its bytes or extended attributes. Since format 4.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -29,12 +34,14 @@ pub struct SavedStat {
     pub atime_ns: i64,
     pub changed: Position,
     pub changed_by: TxnId,
+    #[serde(skip)]
+    pub acls: Acls,
 }
 
 impl From<Stat> for SavedStat {
     fn from(stat: Stat) -> Self {
         let Stat { inode, kind, size, mode, copies, coding, mtime_ns, ctime_ns, atime_ns, .. } = stat;
-        let Stat { owner, group, target, changed, changed_by, .. } = stat;
+        let Stat { owner, group, target, changed, changed_by, acls, .. } = stat;
         Self {
             inode,
             kind,
@@ -50,6 +57,7 @@ impl From<Stat> for SavedStat {
             atime_ns,
             changed,
             changed_by,
+            acls,
         }
     }
 }
@@ -59,6 +67,19 @@ impl From<Stat> for SavedStat {
 pub struct SavedName {
     pub stat: SavedStat,
     pub xattrs: Xattrs,
+}
+
+impl SavedName {
+    pub fn into_row(mut self) -> Bytes {
+        self.xattrs.extend((!self.stat.acls.is_none()).then(|| (ACLS_XATTR.to_owned(), encode(&self.stat.acls))));
+        encode(&self)
+    }
+
+    pub fn from_row(row: &[u8]) -> Result<Self> {
+        let mut name: Self = decode(row)?;
+        name.stat.acls = name.xattrs.remove(ACLS_XATTR).map_or(Ok(Acls::NONE), |acls| decode(&acls))?;
+        Ok(name)
+    }
 }
 
 /// A range of a block, stored as one blob. Since format 4.

@@ -47,6 +47,7 @@ async fn try_to_run(courier: &mut Courier, files: &Files) -> Option<Result<()>> 
             Err(error) => Err(error),
         },
         FileCommand::Ls(_) | FileCommand::Du(_) | FileCommand::Get(_) => return None,
+        FileCommand::Setfacl(_) | FileCommand::Getfacl(_) => return None,
     })
 }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use super::run::RunArgs;
-use super::{edit, get, inspect, put, transfer};
+use super::{acl, edit, get, inspect, put, transfer};
 use crate::context::Threads::{Many, One};
 use crate::context::{Context, joined_socket};
 use crate::output;
@@ -39,6 +39,10 @@ pub enum FileCommand {
     Write(put::WriteArgs),
     #[command(flatten)]
     Edit(edit::EditCommand),
+    /// Give further users and groups rights, or take them away, as setfacl(1) does
+    Setfacl(acl::SetfaclArgs),
+    /// Print who has which rights, as getfacl(1) does
+    Getfacl(acl::GetfaclArgs),
 }
 
 impl FileCommand {
@@ -57,6 +61,8 @@ impl FileCommand {
                 context.with_files(One, async |files| output::print(&stat.describe(context, files).await?))
             }
             Self::Du(du) => context.with_files(One, async |files| du.run(context, files).await),
+            Self::Setfacl(set) => context.with_files(One, async |files| set.run(context, files).await),
+            Self::Getfacl(get) => context.with_files(One, async |files| get.run(context, files).await),
             Self::Cat(cat) => context.with_files(Many, async |files| cat.print(files).await),
             Self::Get(get) => context.with_files(Many, async |files| get.run(files).await),
             Self::Put(put) => context.with_files(Many, async |files| put.run(files).await),

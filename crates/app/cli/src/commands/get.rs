@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,6 +13,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, Spool, SpooledPage, TO_THE_END};
+use pactfs_transfer::LocalAccounts;
 use pactfs_types::op::{Fields, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
@@ -26,6 +28,8 @@ const PAGE_ENTRIES: usize = 1024;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: usize = 40;
 const OWN_DESCRIPTORS: &str = "/proc/self/fd";
+
+static ACCOUNTS: LazyLock<LocalAccounts> = LazyLock::new(LocalAccounts::default);
 
 #[derive(Args)]
 #[command(after_help = "Example:\n  pactfs cat --offset 1MiB --length 4KiB /reads/sample.fastq")]
@@ -342,6 +346,11 @@ impl GetArgs {
             Kind::Dir => self.get_tree(&files, &stat).await,
             _ => self.get_file(&files, &stat).await,
         };
+        let unknown = ACCOUNTS.unknown();
+        if !unknown.is_empty() {
+            let names = output::list(unknown);
+            output::note(format!("These users or groups are unknown on this machine, so no ACL names them: {names}"));
+        }
         got.with_context(|| format!("cannot copy {} to {}", self.path, self.local.display()))
     }
 
@@ -409,7 +418,11 @@ fn draft_builder() -> tempfile::Builder<'static, 'static> {
 fn make_special(here: &File, name: &str, stat: &Stat) -> io::Result<()> {
     let kind = if stat.kind == Kind::Fifo { FileType::Fifo } else { FileType::Socket };
     mknodat(here, name, kind, Mode::empty(), 0)?;
-    Ok(rustix::fs::chmodat(here, name, Mode::from_raw_mode((stat.mode & 0o777).into()), AtFlags::empty())?)
+    if stat.acls.is_none() {
+        return Ok(rustix::fs::chmodat(here, name, Mode::from_raw_mode((stat.mode & 0o777).into()), AtFlags::empty())?);
+    }
+    let made = rustix::fs::openat(here, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    ACCOUNTS.set_mode_and_acls(made, stat.kind, stat.mode & 0o777, &stat.acls).map_err(io::Error::other)
 }
 
 fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {
@@ -417,7 +430,11 @@ fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {
     local.set_modified(if stat.mtime_ns < 0 { UNIX_EPOCH - since } else { UNIX_EPOCH + since })?;
     // The copy has another owner, with whose rights a program was never meant to run.
     let bits = if stat.kind == Kind::Dir { 0o3777 } else { 0o777 };
-    local.set_permissions(Permissions::from_mode((stat.mode & bits).into()))
+    match stat.acls.is_none() {
+        // It keeps any ACL that it has inherited.
+        true => local.set_permissions(Permissions::from_mode((stat.mode & bits).into())),
+        false => ACCOUNTS.set_mode_and_acls(local, stat.kind, stat.mode & bits, &stat.acls).map_err(io::Error::other),
+    }
 }
 
 async fn download(files: &Files, path: &FsPath, mut file: &File, progress: &ProgressBar) -> Result<()> {

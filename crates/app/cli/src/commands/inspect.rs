@@ -121,7 +121,7 @@ impl Lines {
 
     fn print(self) -> Result<()> {
         let (mut text, mut comma) = (String::from(if self.is_json { "[" } else { "" }), "");
-        let [_, owners, groups, sizes, dates] = self.widths;
+        let [modes, owners, groups, sizes, dates] = self.widths;
         let mut lines = self.lines.finish()?;
         while let Some((name, cells)) = lines.pop()? {
             if text.len() > Self::PRINTED_BYTES_AT_ONCE {
@@ -130,7 +130,10 @@ impl Lines {
             match &cells[..] {
                 [json] => write!(text, "{}{json}", std::mem::replace(&mut comma, ",")),
                 [mode, owner, group, size, date, name] => {
-                    writeln!(text, "{mode}  {owner:owners$}  {group:groups$}  {size:>sizes$}  {date:dates$}  {name}")
+                    writeln!(
+                        text,
+                        "{mode:modes$}  {owner:owners$}  {group:groups$}  {size:>sizes$}  {date:dates$}  {name}"
+                    )
                 }
                 _ => writeln!(text, "{name}"),
             }?;

@@ -1,5 +1,6 @@
 //! Every command, in the order of `--help`. Each module holds its commands' flags, help and work.
 
+mod acl;
 mod admin;
 mod asking;
 mod audit;
@@ -28,6 +29,7 @@ mod put;
 mod queue;
 mod quota;
 mod recover_cut;
+mod registry;
 mod restore;
 mod rollback;
 mod run;
@@ -41,6 +43,7 @@ mod snapshots;
 mod transactions;
 mod transfer;
 mod upgrade;
+mod user_sync;
 mod users;
 mod why;
 

@@ -8,14 +8,16 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use indicatif::ProgressBar;
 use pactfs_client::{Change, Courier, Files};
-use pactfs_transfer::mode_without_acl;
-use pactfs_types::op::{AttributeChange, IfExists, Op, WriteAt};
+use pactfs_transfer::LocalAccounts;
+use pactfs_types::acl::Acls;
+use pactfs_types::op::{AttributeChange, IfExists, Kind, Op, WriteAt};
 use pactfs_types::{Error, FsPath};
 use rustix::fs::FileType;
 
@@ -57,9 +59,10 @@ enum Item {
 }
 
 /// What a copy keeps of its original.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Preserved {
     mode: u16,
+    acls: Acls,
     mtime_ns: i64,
 }
 
@@ -67,17 +70,23 @@ impl Preserved {
     fn new(mode: u32, mtime: i64, mtime_nsec: i64) -> Self {
         // The copy has another owner, with whose rights a program was never meant to run.
         let bits = if mode & libc::S_IFMT == libc::S_IFDIR { 0o3777 } else { 0o777 };
-        Self { mode: mode as u16 & bits, mtime_ns: mtime.saturating_mul(1_000_000_000).saturating_add(mtime_nsec) }
+        let mtime_ns = mtime.saturating_mul(1_000_000_000).saturating_add(mtime_nsec);
+        Self { mode: mode as u16 & bits, acls: Acls::NONE, mtime_ns }
     }
 
     fn of(file: &File, metadata: &fs::Metadata) -> io::Result<Self> {
-        Ok(Self::new(mode_without_acl(file, metadata.mode())?, metadata.mtime(), metadata.mtime_nsec()))
+        static ACCOUNTS: LazyLock<LocalAccounts> = LazyLock::new(LocalAccounts::default);
+        let plain = Self::new(metadata.mode(), metadata.mtime(), metadata.mtime_nsec());
+        let kind = if metadata.is_dir() { Kind::Dir } else { Kind::File };
+        let (mode, acls) = ACCOUNTS.acls_of(file, kind, plain.mode).map_err(io::Error::other)?;
+        Ok(Self { mode, acls, ..plain })
     }
 
-    /// Sets the time, and for a folder also a mode that would have kept us from filling it.
-    fn last_op(self, path: &FsPath, is_folder: bool) -> Op {
-        let mode = Some(self.mode).filter(|mode| is_folder && mode & 0o700 != 0o700);
-        let change = AttributeChange { mode, mtime_ns: Some(self.mtime_ns), ..AttributeChange::default() };
+    /// Sets the time and any ACLs, and for a folder also a mode that would have kept us from filling it.
+    fn last_op(&self, path: &FsPath, is_folder: bool) -> Op {
+        let acls = AttributeChange::of_copy(self.mode, self.acls.clone());
+        let mode = Some(self.mode).filter(|mode| is_folder && mode & 0o700 != 0o700).or(acls.mode);
+        let change = AttributeChange { mode, mtime_ns: Some(self.mtime_ns), ..acls };
         Op::SetAttributes { path: path.clone(), change }
     }
 }
@@ -114,7 +123,7 @@ impl PutArgs {
                 courier.open(&self.local).await.map(|(mode, secs, nsec)| Some(Preserved::new(mode, secs, nsec)))?
             }
         };
-        let first = std::iter::once(make_parents).chain(self.create(&self.path, kept)).collect();
+        let first = std::iter::once(make_parents).chain(self.create(&self.path, kept.as_ref())).collect();
         let last = kept.map(|kept| kept.last_op(&self.path, false));
         self.destination(&self.path).take_from(courier, files, first, last).await
     }
@@ -184,7 +193,7 @@ impl PutArgs {
             Item::File { local, .. } => {
                 let (mut file, kept) = open_surveyed(tree, local).map_err(|error| unreadable(local, error))?;
                 let mut source = || read_chunk(&mut file).map_err(|error| unreadable(local, error));
-                change.extend(self.create(path, Some(kept)));
+                change.extend(self.create(path, Some(&kept)));
                 self.destination(path).stage(change, source()?, &mut source, progress).await?;
                 change.push(kept.last_op(path, false));
             }
@@ -192,7 +201,7 @@ impl PutArgs {
         Ok(())
     }
 
-    fn create(&self, path: &FsPath, kept: Option<Preserved>) -> impl Iterator<Item = Op> {
+    fn create(&self, path: &FsPath, kept: Option<&Preserved>) -> impl Iterator<Item = Op> {
         let mode = kept.map(|kept| kept.mode);
         let set_copies = self.copies.map(|copies| Op::SetAttributes {
             path: path.clone(),
@@ -215,7 +224,7 @@ fn survey(tree: &LocalTree, top: &Path, path: &FsPath) -> Result<Vec<(FsPath, It
         let list = |folder: File| Ok((Preserved::of(&folder, &folder.metadata()?)?, names_in(&folder)?, folder));
         let (kept, names, folder) =
             tree.open_below(&local).and_then(list).map_err(|error| unreadable(&local, error))?;
-        items.push((path.clone(), Item::Folder(kept)));
+        items.push((path.clone(), Item::Folder(kept.clone())));
         for name in names {
             let local = local.join(&name);
             let below = path.join(name.to_str().with_context(|| not_utf8(&local))?)?;

@@ -93,7 +93,7 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
     if !tally.unknown_owners.is_empty() {
         let names = output::list(&tally.unknown_owners);
         output::note(format!(
-            "These users or groups are unknown on this machine, so what they own is now yours: {names}"
+            "These users or groups are unknown on this machine, so no ACL names them, and what they own is now yours: {names}"
         ));
     }
     if tally.is_top_left_alone {

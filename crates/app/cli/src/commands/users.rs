@@ -2,7 +2,6 @@
 //!
 //! A key states its groups too, and the nodes' files list revoked keys too. Those serve when there is no registry.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -18,11 +17,11 @@ use pactfs_types::{Error, ErrorKind, Format, Identity, NodeName, Role};
 use serde_json::{Value, json};
 
 use super::keys_folder::{load_locked, not_yet_obeyed};
+use super::registry::{UNEXPECTED, ask, describe_groups, try_change, users};
+use super::user_sync::SyncArgs;
 use crate::context::Threads::One;
 use crate::context::{Context, block_on, refuse_under_transaction};
 use crate::output;
-
-const UNEXPECTED: &str = "the coordinator gave an answer of the wrong kind";
 
 /// Give people access, or take it away
 #[derive(Subcommand)]
@@ -78,6 +77,8 @@ Example:
         #[arg(long, conflicts_with = "force")]
         dir: Option<PathBuf>,
     },
+    /// Add, update and revoke users, to match a group of this machine's. LDAP and Active Directory are read through NSS
+    Sync(SyncArgs),
     /// Write your own credentials as the PEM files that Prometheus and curl take
     #[command(after_help = "Example:\n  pactfs user pem --cluster prometheus.toml --dir /etc/prometheus/pactfs")]
     Pem {
@@ -100,6 +101,10 @@ impl UserCommand {
             Self::Revoke { name, dir: None, force } => {
                 refuse_under_transaction("revoking a key")?;
                 context.with_client(One, async |client| revoke(context, client, &name, force).await)
+            }
+            Self::Sync(sync) => {
+                refuse_under_transaction("changing users")?;
+                context.with_client(One, async |client| sync.run(context, client).await)
             }
             Self::Pem { dir } => write_pem(context, &dir),
         }
@@ -244,24 +249,11 @@ async fn change(
 ) -> Result<Account> {
     loop {
         let seen = users(client).await?.remove(name);
-        let (version, change) = (seen.as_ref().map_or(0, |account| account.version), decide(seen.as_ref())?);
-        match ask(client, accounts::Request::ChangeUser { name: name.to_owned(), version, change }).await? {
-            accounts::Response::Changed(Some(account)) => return Ok(account),
-            // Another change came first, which may be an earlier copy of this one.
-            accounts::Response::Changed(None) => {}
-            _ => bail!(UNEXPECTED),
+        // Another change may come first, which may be an earlier copy of this one.
+        if let Some(account) = try_change(client, name, seen.as_ref(), decide(seen.as_ref())?).await? {
+            return Ok(account);
         }
     }
-}
-
-async fn users(client: &Client) -> Result<BTreeMap<String, Account>> {
-    let accounts::Response::Users(users) = ask(client, accounts::Request::Users).await? else { bail!(UNEXPECTED) };
-    Ok(users)
-}
-
-async fn ask(client: &Client, request: accounts::Request) -> Result<accounts::Response> {
-    let Response::Accounts(response) = client.request(&Request::Accounts(request)).await? else { bail!(UNEXPECTED) };
-    Ok(response)
 }
 
 fn no_such_user(name: &str) -> Error {
@@ -270,10 +262,6 @@ fn no_such_user(name: &str) -> Error {
 
 fn describe(name: &str, account: &Account) -> Value {
     json!({"name": name, "groups": account.groups, "revoked": account.is_revoked})
-}
-
-fn describe_groups(groups: &[String]) -> String {
-    if groups.is_empty() { "no groups".to_owned() } else { output::list(groups) }
 }
 
 fn write_pem(context: &Context, dir: &Path) -> Result<()> {

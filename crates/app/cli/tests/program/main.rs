@@ -1,5 +1,6 @@
 //! Drives the real program and its real processes. One binary, with a module for each topic, keeps linking cheap.
 
+mod acls;
 mod audit;
 mod bad_input;
 mod batch;
@@ -55,3 +56,4 @@ mod streams;
 mod support;
 mod transfer;
 mod upgrades;
+mod user_sync;

@@ -710,29 +710,6 @@ fn a_copy_that_has_made_folders_above_its_destination_exits_3_if_it_fails() {
 }
 
 #[test]
-fn a_copy_lets_in_nobody_whom_the_originals_acl_keeps_out() {
-    let cluster = Cluster::new();
-    cluster
-        .sh("mkdir -p tree/folder; touch tree/private tree/denying tree/plain; chmod 755 tree; chmod 660 tree/plain");
-    // The rights of the owner, of one named user, of the group, of the mask and of others.
-    for (name, rights) in [("private", [6, 6, 0, 6, 0]), ("denying", [6, 0, 4, 4, 4]), ("folder", [7, 7, 5, 7, 0])] {
-        let entries =
-            [1, 2, 4, 16, 32].into_iter().zip(rights).flat_map(|(tag, rights)| [tag, 0, rights, 0, 9, 9, 0, 0]);
-        let acl = Vec::from_iter([2, 0, 0, 0].into_iter().chain(entries));
-        let path = cluster.scratch().join("tree").join(name);
-        rustix::fs::setxattr(path, "system.posix_acl_access", &acl, rustix::fs::XattrFlags::empty()).unwrap();
-    }
-    for (copying, top) in [("import", "imported"), ("put -r", "put")] {
-        let modes =
-            format!("pactfs {copying} tree /{top} >&2; pactfs export /{top} {top} >&2; cd {top}; stat -c '%n %a' *");
-        assert_eq!(cluster.sh(&modes), "denying 600\nfolder 750\nplain 660\nprivate 600\n");
-    }
-    // In a task, `put` is the courier, which must hand such a file over.
-    let within = "pactfs run -- pactfs put tree/private /one; pactfs get /one one; stat -c %a one";
-    assert_eq!(cluster.sh(within), "600\n");
-}
-
-#[test]
 fn an_import_inherits_the_group_of_a_set_group_id_folder_unless_that_would_open_a_file() {
     let cluster = Cluster::new();
     let printed = cluster.sh(r#"pactfs mkdir /runs; pactfs chown :lab /runs; pactfs chmod 2750 /runs

@@ -24,7 +24,9 @@ pub struct LeftPermission {
 }
 
 fn each_permission(stat: &Stat) -> [Digest; 3] {
-    [hash(&stat.mode), hash(&stat.owner), hash(&stat.group)]
+    // An ACL counts as part of the mode. Records from before there were any have the digest of the mode alone.
+    let mode = if stat.acls.is_none() { hash(&stat.mode) } else { hash(&(stat.mode, &stat.acls)) };
+    [mode, hash(&stat.owner), hash(&stat.group)]
 }
 
 impl JobRows {

@@ -10,6 +10,7 @@ use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
+use pactfs_types::acl::{Acl, AclChange, Acls};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Stat};
 use pactfs_types::site::link_destination;
@@ -23,7 +24,7 @@ use super::{Ledger, encode, folder, persist, replaced, stat};
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
-const SET_GROUP_ID: u16 = 0o2000;
+pub(super) const SET_GROUP_ID: u16 = 0o2000;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
 /// Links that are judged at once share their requests.
@@ -37,11 +38,9 @@ pub(crate) struct Inherited {
     pub group: Option<OutputGroup>,
     pub copies: u8,
     pub coding: Coding,
-}
-
-impl OutputGroup {
-    /// The mode of the unpublished output, which passes its group on to what tasks make in it.
-    pub const MODE: u16 = 0o755 | SET_GROUP_ID;
+    /// Only its three digits.
+    pub mode: u16,
+    pub acls: Acls,
 }
 
 impl Ledger {
@@ -101,8 +100,9 @@ impl Ledger {
             let mut step = make_way(&job.spec, is_occupied)?;
             step.push(Op::Rename { from: id.out(), to: output.clone(), replace: false });
             if let Some(old) = if is_occupied { occupant(&txn, &job.spec).await? } else { None } {
-                let (mode, group) = (Some(folder_mode(&old)), Some(old.group));
-                let change = AttributeChange { mode, group, ..Default::default() };
+                let (mode, acls) = as_folder(&old, &out);
+                let acl = Some(Box::new(AclChange::Both(acls)));
+                let change = AttributeChange { mode: Some(mode), group: Some(old.group), acl, ..Default::default() };
                 step.push(Op::SetAttributes { path: output.clone(), change });
             }
             if is_occupied && !job.spec.replaced_is_kept_for().is_zero() {
@@ -127,7 +127,7 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
     let txn = submitter.begin().await?;
     let make_output = async |is_occupied| {
         let mut step = make_way(spec, is_occupied)?;
-        step.extend([folder(spec.output.clone(), 0o755), stat(spec.output.clone())]);
+        step.extend([Op::Mkdir { path: spec.output.clone(), parents: false, mode: None }, stat(spec.output.clone())]);
         txn.run(step).await
     };
     // Nothing is in the way of most outputs, and then one request is enough.
@@ -143,6 +143,8 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
     };
     let copies = old.as_ref().map_or(new.copies, |old| old.copies.max(new.copies));
     let coding = old.as_ref().map_or(new.coding, |old| old.coding.or(new.coding));
+    let passes_on = old.as_ref().filter(|old| old.kind == Kind::Dir).unwrap_or(&new);
+    let acls = Acls::new(Some(new.acls.access(new.mode)), passes_on.acls.default_acl().cloned());
     let group = match old {
         // Only an administrator, as the scheduler is, can give it a group that the submitter is not in.
         Some(old) if old.group != new.group || (old.mode | new.mode) & SET_GROUP_ID != 0 => {
@@ -151,7 +153,7 @@ pub(crate) async fn rehearse(submitter: &Client, spec: &Spec) -> Result<Inherite
         None if new.mode & SET_GROUP_ID != 0 => Some(OutputGroup(new.group)),
         _ => None,
     };
-    Ok(Inherited { group, copies, coding })
+    Ok(Inherited { group, copies, coding, mode: new.mode & 0o777 | 0o700, acls })
 }
 
 /// Fails if a link in the output would dangle, since it may stand for a result. Its target may be another task's file, or one
@@ -315,10 +317,11 @@ fn make_way(spec: &Spec, occupied: bool) -> Result<Vec<Op>> {
 }
 
 /// What is at the output's path. A link has no mode of its own, so its target stands for it. But anyone can link to
-/// anything, so the target's group is not taken over, and the link's group gets no more than others do.
+/// anything, so the target's group and ACLs are not taken over, and the link's group gets no more than others do.
 async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
     let own = files.lstat(&spec.output).await?;
-    match files.stat(&spec.output).await {
+    let without_acls = |target: Stat| Stat { mode: target.plain_mode(), acls: Acls::NONE, ..target };
+    match files.stat(&spec.output).await.map(|it| if own.kind == Kind::Symlink { without_acls(it) } else { it }) {
         Ok(target) if target.group == own.group => Ok(Some(target)),
         Ok(target) => {
             Ok(Some(Stat { mode: target.mode & 0o707 | (target.mode & 0o7) << 3, group: own.group, ..target }))
@@ -328,7 +331,14 @@ async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
     }
 }
 
-/// Whoever could read a file that is replaced may enter the folder that replaces it.
-fn folder_mode(old: &Stat) -> u16 {
-    if old.kind == Kind::Dir { old.mode } else { old.mode & 0o666 | (old.mode & 0o444) >> 2 }
+/// The mode and the ACLs that `out` takes from what it replaces. Whoever could read a file may enter the folder in its place.
+fn as_folder(old: &Stat, out: &Stat) -> (u16, Acls) {
+    if old.kind == Kind::Dir {
+        return (old.mode, old.acls.clone());
+    }
+    let entering = |bits: u16| bits & 0o666 | (bits & 0o444) >> 2;
+    let mut access = old.acls.access(old.mode);
+    access.named.values_mut().for_each(|rights| *rights = entering(*rights));
+    let access = Acl { group: entering(access.group), ..access };
+    (entering(old.mode), Acls::new(Some(access), out.acls.default_acl().cloned()))
 }

@@ -13,6 +13,7 @@ use pactfs_job_api::job::{self, InputRules, Job, JobName};
 use pactfs_job_api::protocol::Holder;
 use pactfs_job_api::{JobState, JobStatus};
 use pactfs_net::formats;
+use pactfs_types::acl::AclChange;
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Removal, WriteAt};
 use pactfs_types::{Error, FsPath, Result};
@@ -346,8 +347,9 @@ fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
 
 fn inherit(job: &Job, inherited: &Inherited) -> Op {
     let (group, mode) = match &inherited.group {
-        Some(OutputGroup(group)) => (group.as_str(), OutputGroup::MODE),
-        None => (job.user.primary_group(), 0o755),
+        // It passes its group on to what tasks make in it.
+        Some(OutputGroup(group)) => (group.as_str(), inherited.mode | super::publication::SET_GROUP_ID),
+        None => (job.user.primary_group(), inherited.mode),
     };
     let (owner, group, copies) = (Some(job.user.name.clone()), Some(group.to_owned()), Some(inherited.copies));
     let change = AttributeChange {
@@ -356,6 +358,7 @@ fn inherit(job: &Job, inherited: &Inherited) -> Op {
         mode: Some(mode),
         copies,
         coding: Some(inherited.coding),
+        acl: Some(Box::new(AclChange::Both(inherited.acls.clone()))),
         ..Default::default()
     };
     Op::SetAttributes { path: job.id.out(), change }

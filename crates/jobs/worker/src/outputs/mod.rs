@@ -24,6 +24,7 @@ use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobId;
 use pactfs_job_api::win::Win;
+use pactfs_transfer::LocalAccounts;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
@@ -256,15 +257,20 @@ async fn store_entry(
         OutputEntry::Folder { mode } => vec![Op::Mkdir { path, parents: true, mode: Some(mode | 0o700) }],
         OutputEntry::Link { target } => vec![Op::Symlink { target, path }],
         OutputEntry::File { bytes } => {
-            let (file, metadata) = host.blocking(move || folder.open_file(&name)).await?;
+            let open = move || {
+                let (file, metadata) = folder.open_file(&name)?;
+                let kept = LocalAccounts::default().acls_of(&file, Kind::File, permissions(&metadata));
+                io::Result::Ok((file, metadata, kept.map_err(io::Error::other)?))
+            };
+            let (file, metadata, (mode, acls)) = host.blocking(open).await?;
             let staged = upload(host, txn, file, bytes, early, large_segments).await?;
             if staged.bytes != bytes || metadata.len() != bytes {
                 let name = path.name().unwrap_or_default();
                 return Err(AttemptError::Failed(format!("left {name}, which something went on changing")));
             }
-            let (mode, mtime_ns) = (Some(permissions(&metadata)), Some(mtime_ns(&metadata)));
-            let change = AttributeChange { mode, mtime_ns, ..Default::default() };
-            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: None };
+            let change =
+                AttributeChange { mtime_ns: Some(mtime_ns(&metadata)), ..AttributeChange::of_copy(mode, acls) };
+            let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode) };
             let write = (bytes > 0).then(|| staged.write_op(&path, WriteAt::Offset(0)));
             [create].into_iter().chain(write).chain([Op::SetAttributes { path, change }]).collect()
         }

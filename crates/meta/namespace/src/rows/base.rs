@@ -23,7 +23,7 @@ pub struct FileBase {
     /// The size of the file, which a patch can change.
     pub size: u64,
     pub has_patches: bool,
-    /// Whether the file's mode, owner and group are older than all its patches. If not, the base may hold bytes that
+    /// Whether the file's permissions are older than all its patches. If not, the base may hold bytes that
     /// were overwritten before a reader was let in.
     pub has_older_permissions: bool,
 }

@@ -26,6 +26,7 @@ pub(crate) mod view;
 
 use std::ops::Range;
 
+use pactfs_types::acl::{Acls, Permissions};
 use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::file_ranges::FileRanges;
@@ -87,6 +88,8 @@ pub(crate) struct Inode {
     /// For all but folders: the folder that held it when it was first committed. It is there still, unless it has [`homes`].
     #[serde(with = "Since::<4>")]
     pub born_in: Option<InodeId>,
+    #[serde(with = "Since::<8>")]
+    pub acls: Acls,
 }
 
 impl Inode {
@@ -96,12 +99,23 @@ impl Inode {
 
     /// Its row, in the earliest format that holds all of it.
     pub fn encoded(&self) -> RowValue {
-        format_for(self.coding != Coding::None || self.born_in.is_some()).apply(|| RowValue::encoding(self))
+        let without_acls = format_for(self.coding != Coding::None || self.born_in.is_some());
+        (if self.acls.is_none() { without_acls } else { Format(8) }).apply(|| RowValue::encoding(self))
+    }
+
+    pub fn permissions(&self) -> Permissions<'_> {
+        Permissions { owner: &self.owner, group: &self.group, mode: self.mode, acls: &self.acls }
+    }
+
+    /// See [`Acls::plain_mode`].
+    pub fn plain_mode(&self) -> u16 {
+        self.acls.plain_mode(self.mode)
     }
 
     /// Whether what is made in this folder inherits the same as in `other`.
     pub fn bequeaths_as(&self, other: &Self) -> bool {
         (self.copies, self.coding, self.group_passed_on()) == (other.copies, other.coding, other.group_passed_on())
+            && self.acls.default_acl() == other.acls.default_acl()
     }
 
     /// Its mode once somebody has changed what it does or whose it is, after which it must run with nobody's rights.

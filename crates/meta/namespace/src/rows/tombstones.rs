@@ -7,8 +7,11 @@
 
 use std::collections::BTreeSet;
 
+use pactfs_types::acl::Acls;
+use pactfs_types::batch::RowValue;
 use pactfs_types::op::NamedSnapshot;
-use pactfs_types::{InodeId, Position};
+use pactfs_types::{Format, InodeId, Position};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::Inode;
@@ -17,6 +20,8 @@ use crate::rows::view::ReadView;
 
 /// More kinds of closed folder than this on one path count as one that is closed to all.
 const GATES_MAX: usize = 32;
+/// So do gates whose ACLs take more than this. Every removed name repeats them.
+const GATES_ACL_BYTES_MAX: usize = 16 << 10;
 
 /// When a name was removed: the batch, and a number that orders the removals in it.
 pub(crate) type Moment = (Position, u64);
@@ -49,19 +54,47 @@ pub(crate) struct Tombstone {
 }
 
 /// These rows have inodes in their middle, so they stay in the first format, without what later ones add to an inode's end.
-fn decode_first<T: serde::de::DeserializeOwned>(value: &[u8]) -> T {
-    pactfs_types::Format::FIRST.decode(value).expect("a row holds what its table says")
+/// If any of the inodes has an ACL, the ACLs of all follow the row.
+pub(crate) trait HoldsInodes: Serialize + DeserializeOwned {
+    fn inodes(&mut self) -> impl Iterator<Item = &mut Inode>;
+
+    fn encoded(mut self) -> RowValue {
+        let acls = Vec::from_iter(self.inodes().map(|inode| inode.acls.clone()));
+        Format::FIRST.apply(|| match acls.iter().all(Acls::is_none) {
+            true => RowValue::encoding(&self),
+            false => RowValue::encoding(&(self, acls)),
+        })
+    }
+
+    fn decode(value: &[u8]) -> Self {
+        let decoded = Format::FIRST.decode(value).or_else(|_| Format::FIRST.decode(value).map(|row| (row, Vec::new())));
+        let (mut row, acls): (Self, Vec<Acls>) = decoded.expect("a row holds what its table says");
+        row.inodes().zip(acls).for_each(|(inode, acls)| inode.acls = acls);
+        row
+    }
+}
+
+impl HoldsInodes for Loss {
+    fn inodes(&mut self) -> impl Iterator<Item = &mut Inode> {
+        self.way.gates.iter_mut()
+    }
+}
+
+impl HoldsInodes for Tombstone {
+    fn inodes(&mut self) -> impl Iterator<Item = &mut Inode> {
+        self.loss.inodes().chain(&mut self.remains)
+    }
 }
 
 impl<'a> ReadView<'a> {
     pub(crate) fn tombstone(self, inode: InodeId) -> Option<Tombstone> {
-        self.row(&Tombstone::key(inode)).map(|row| decode_first(&row.value))
+        self.row(&Tombstone::key(inode)).map(|row| Tombstone::decode(&row.value))
     }
 
     /// If a file goes with one tree, those of its names there that were open to others than the one in its fate.
     pub(crate) fn further_losses(self, file: InodeId) -> impl Iterator<Item = Loss> + 'a {
         self.rows(Key::new(Table::Tombstone).with(file).all_after(Some(InodeId::ROOT)))
-            .map(|(_, row)| decode_first(&row.value))
+            .map(|(_, row)| Loss::decode(&row.value))
     }
 }
 
@@ -79,17 +112,23 @@ pub(crate) struct GuardedPath {
 
 impl GuardedPath {
     pub fn pass(&mut self, folder: Inode) {
-        if self.gates.len() == GATES_MAX {
-            self.gates = vec![Inode { mode: 0, ..folder }];
-        } else if folder.mode & 0o111 != 0o111 && !self.has_gate_like(&folder) {
+        // A default ACL lets nobody in.
+        let acls =
+            if folder.acls.is_none() { Acls::NONE } else { Acls::new(Some(folder.acls.access(folder.mode)), None) };
+        let folder = Inode { acls, ..folder };
+        if self.gates.len() == GATES_MAX || self.acl_bytes() > GATES_ACL_BYTES_MAX {
+            self.gates = vec![Inode { mode: 0, acls: Acls::NONE, ..folder }];
+        } else if folder.plain_mode() & 0o111 != 0o111 && !self.has_gate_like(&folder) {
             self.gates.push(folder);
         }
     }
 
+    pub fn acl_bytes(&self) -> usize {
+        self.gates.iter().map(|gate| gate.acls.bytes()).sum()
+    }
+
     fn has_gate_like(&self, folder: &Inode) -> bool {
-        self.gates
-            .iter()
-            .any(|gate| (gate.mode, &gate.owner, &gate.group) == (folder.mode, &folder.owner, &folder.group))
+        self.gates.iter().any(|gate| gate.permissions() == folder.permissions())
     }
 
     pub fn is_as_open_as(&self, other: &Self) -> bool {

@@ -335,6 +335,7 @@ impl Draft {
             parent: None,
             born_in: None,
             coding: Coding::None,
+            acls: Default::default(),
         };
         self.set(Inode::key(InodeId::ROOT), &root);
         if self.tally.counts(InodeId::ROOT) {

@@ -29,12 +29,14 @@ impl Removers {
         Key::new(Table::Removers).with(folder)
     }
 
-    /// Those who may remove any name from this one folder. If it is sticky, only its owner may.
+    /// Those who may remove any name from this one folder. If it is sticky, only its owner may. Those whom only
+    /// an ACL lets in are left out, and so look inside.
     pub fn of(folder: &Inode) -> Self {
+        let mode = folder.plain_mode();
         Self {
-            owner: (folder.mode & 0o700 == 0o700).then(|| folder.owner.clone()),
-            group: (folder.mode & 0o1770 == 0o770).then(|| folder.group.clone()),
-            anyone: folder.mode & 0o1777 == 0o777,
+            owner: (mode & 0o700 == 0o700).then(|| folder.owner.clone()),
+            group: (mode & 0o1770 == 0o770).then(|| folder.group.clone()),
+            anyone: mode & 0o1777 == 0o777,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::rows::Inode;
 use crate::rows::key::{Key, Table};
-use crate::rows::tombstones::{Loss, Tombstone, TombstoneSweep};
+use crate::rows::tombstones::{HoldsInodes, Loss, Tombstone, TombstoneSweep};
 use crate::rows::view::ReadView;
 use crate::sequencer::Draft;
 use crate::sequencer::deferred_work::DeferredWork;
@@ -17,11 +17,11 @@ impl Draft {
         if let Some(Tombstone { loss: old, .. }) = old.filter(|old| old.loss.at >= loss.at) {
             let opens_more = old.at == loss.at && !old.way.is_as_open_as(&loss.way);
             if let Some(folder) = folder.filter(|_| opens_more && self.is_shown(inode, self.position())) {
-                self.set(Key::new(Table::Tombstone).with((inode, folder)), &loss);
+                self.write(Key::new(Table::Tombstone).with((inode, folder)), Some(loss.encoded()));
             }
             loss = old;
         }
-        self.set(Tombstone::key(inode), &Tombstone { loss, is_left_to_owner, remains: None });
+        self.write(Tombstone::key(inode), Some(Tombstone { loss, is_left_to_owner, remains: None }.encoded()));
     }
 
     /// A named snapshot is gone.
@@ -49,7 +49,7 @@ impl Draft {
         let Some(tombstone) = self.view().tombstone(id) else { return };
         if self.is_shown(id, self.position()) {
             let remains = self.view().get(&Inode::key(id)).map(|inode| Inode { target: None, ..inode });
-            self.set(Tombstone::key(id), &Tombstone { remains, ..tombstone });
+            self.write(Tombstone::key(id), Some(Tombstone { remains, ..tombstone }.encoded()));
         } else {
             self.remove(Tombstone::key(id));
         }

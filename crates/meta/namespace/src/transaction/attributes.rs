@@ -1,6 +1,7 @@
 //! The operations on what is kept about files rather than in them: attributes, notes, named snapshots and quotas.
 
 use bytes::Bytes;
+use pactfs_types::acl::AclChange;
 use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::config::check_copies;
@@ -29,6 +30,7 @@ impl Transaction {
     pub(super) fn set_attributes(&mut self, path: &FsPath, change: &AttributeChange) -> Result<()> {
         change.mode.map(check_mode).transpose()?;
         change.copies.map(check_copies).transpose()?;
+        change.acl.as_deref().map(AclChange::check).transpose()?;
         if change.coding.is_some_and(|it| it != Coding::None) && !self.view().had_format(Format(4), self.snapshot()) {
             return Err(Error::before_finalize("erasure coding"));
         }
@@ -48,6 +50,14 @@ impl Transaction {
             None if (&new.owner, &new.group) != (&old.owner, &old.group) => old.mode_without_set_id(),
             None => old.mode,
         };
+        if let Some(acl) = change.acl.as_deref().filter(|_| old.kind != Kind::Symlink) {
+            (new.mode, new.acls) = acl.apply(new.mode, &old.acls);
+            if new.kind != Kind::Dir && new.acls.default_acl().is_some() {
+                return Err(Error::not_a_directory(format!("{path} is not a folder, so it can have no default ACL")));
+            } else if !new.acls.is_none() && !self.view().had_format(Format(8), self.snapshot()) {
+                return Err(Error::before_finalize("ACLs"));
+            }
+        }
         let gives_away = new.owner != old.owner || (new.group != old.group && !self.user.is_in(&new.group));
         if gives_away && !self.user.superuser {
             return Err(Error::denied(format!("only an administrator may give {path} to another user or group")));
@@ -59,7 +69,10 @@ impl Transaction {
             self.check_not_misled(&place, id, None)?;
         }
         // Or others could be led to put files there, which a scheduler will remove with an administrator's rights.
-        if new.mode != old.mode && !self.user.superuser && self.is_top_of_jobs_folder(&place)? {
+        if (new.mode, &new.acls) != (old.mode, &old.acls)
+            && !self.user.superuser
+            && self.is_top_of_jobs_folder(&place)?
+        {
             return Err(Error::denied(format!("{path} is a job's own folder, and stays closed to other users")));
         }
         let entry = DirEntry { inode: id, kind: old.kind };

@@ -151,8 +151,8 @@ impl Transaction {
     pub fn is_public(&mut self, file: &FsPath) -> bool {
         let Some(folders) = file.parent().and_then(|folder| self.folders_along(&folder)) else { return false };
         let Ok(stat) = self.stat(file, false, Fields::Basic) else { return false };
-        let modes = folders.into_iter().map(|folder| self.read_folder(folder).map_or(0, |inode| inode.mode));
-        stat.kind == Kind::File && is_public(stat.mode, modes)
+        let modes = folders.into_iter().map(|folder| self.read_folder(folder).map_or(0, |inode| inode.plain_mode()));
+        stat.kind == Kind::File && is_public(stat.plain_mode(), modes)
     }
 
     /// From the root down to the folder at `path`, if that passes no link and lies outside the system folder.
@@ -167,10 +167,10 @@ impl Transaction {
         Some(place.ancestors.into_iter().chain([folder]).collect())
     }
 
-    fn may_use(&self, Stat { kind, owner, group, mode, .. }: &Stat, access: u16) -> bool {
+    fn may_use(&self, stat: &Stat, access: u16) -> bool {
         // Not even a superuser may run what nobody may.
-        let runs_data = access == SEARCH && *kind != Kind::Dir && mode & 0o111 == 0;
-        !runs_data && self.user.is_allowed(owner, group, *mode, access)
+        let runs_data = access == SEARCH && stat.kind != Kind::Dir && stat.mode & 0o111 == 0;
+        !runs_data && stat.permissions().allow(&self.user, access)
     }
 
     /// The hashes by which leases cover the rows that its commit has `written`.

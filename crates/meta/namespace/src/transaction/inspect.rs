@@ -31,10 +31,10 @@ impl Transaction {
         let access = (u16::from(read) * READ) | (u16::from(write) * WRITE) | (u16::from(execute) * SEARCH);
         // Not even a superuser may run what nobody may.
         let runs_data = execute && inode.kind != Kind::Dir && inode.mode & 0o111 == 0;
-        if runs_data || (own && !self.owns(&inode)) {
+        // As with access(2), one entry of an ACL must give all of them.
+        if runs_data || (own && !self.owns(&inode)) || !inode.permissions().allow(&self.user, access) {
             return Err(self.denied(&inode, path));
         }
-        self.require(&inode, access, path)?;
         self.require_still(id, access, path)
     }
 
@@ -42,7 +42,7 @@ impl Transaction {
         // All that a folder's activity tells is when it was modified.
         let activity = self.read_activity(id, if inode.kind == Kind::Dir { Fields::Basic } else { fields });
         let mtime_ns = self.mtime_ns(id, &inode, &activity);
-        let Inode { kind, mode, owner, group, copies, target, created_ns, coding, .. } = inode;
+        let Inode { kind, mode, owner, group, copies, target, created_ns, coding, acls, .. } = inode;
         let size = if kind == Kind::File { self.read_size(id) } else { target.as_ref().map_or(0, String::len) as u64 };
         let may_be_linked = activity.links > 1 || self.writes.touches.get(&id).is_some_and(|touch| touch.links > 0);
         // A held file may have none.
@@ -71,6 +71,7 @@ impl Transaction {
             rewritten: activity.rewritten.unwrap_or(changed),
             edits: if fields == Fields::All { self.all_edits(id) } else { self.commands_edits(id) },
             coding,
+            acls,
         })
     }
 
@@ -189,7 +190,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
 }
 
 fn stat_bytes(stat: &Stat) -> usize {
-    66 + stat.owner.len() + stat.group.len() + stat.target.as_ref().map_or(0, String::len)
+    66 + stat.acls.bytes() + stat.owner.len() + stat.group.len() + stat.target.as_ref().map_or(0, String::len)
 }
 
 fn entry_bytes(entry: &op::Entry) -> usize {

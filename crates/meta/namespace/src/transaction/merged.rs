@@ -25,7 +25,8 @@ impl Transaction {
                 continue;
             }
             // Under snapshot isolation a plain `mkdir` merges too, and its caller may rely on the mode that it gave.
-            if self.is_snapshot_isolated && (own.mode, &own.owner) != (rival.mode, &rival.owner) {
+            if self.is_snapshot_isolated && (own.mode, &own.owner, &own.acls) != (rival.mode, &rival.owner, &rival.acls)
+            {
                 continue;
             }
             merge.onto.insert(ours, theirs);

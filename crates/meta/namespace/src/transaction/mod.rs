@@ -95,6 +95,10 @@ pub struct Transaction {
     expected: Option<InodeId>,
     /// How many names of each path the running step has [confined](confinement).
     confined_depth: usize,
+    /// The running step's.
+    umask: u16,
+    /// How many inodes earlier steps have made.
+    inodes_before_step: u32,
     /// What the running step may still spend, or `None` once it has asked for more.
     work_left: Option<usize>,
     /// A copy of more extents has a [`Loan`] of them.
@@ -145,6 +149,8 @@ impl Transaction {
             failed_copy: None,
             expected: None,
             confined_depth: 0,
+            umask: 0,
+            inodes_before_step: 0,
             work_left: Some(usize::MAX),
             unborrowed_extents_max: Thresholds::USUAL.round_extents_max,
             rechecks_rights: false,

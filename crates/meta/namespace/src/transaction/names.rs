@@ -1,5 +1,6 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
+use pactfs_types::acl::Acls;
 use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{IfExists, Kind, REMOVED_FOLDER, Removal};
@@ -7,7 +8,9 @@ use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES
 
 use super::attributes::check_mode;
 use super::content::FileEdit;
-use super::resolve::{READ, Resolution, Resolved, SEARCH, WRITE, is_a_folder, not_a_file, not_a_folder};
+use super::resolve::{
+    READ, Resolution, Resolved, SEARCH, WRITE, is_a_folder, is_system_folder, not_a_file, not_a_folder,
+};
 use super::{FIRST_INODE_INDEX, Transaction};
 use crate::rows::tombstones::{GuardedPath, Turn};
 use crate::rows::{DirEntry, Inode, SET_GROUP_ID, attachment_keys};
@@ -15,6 +18,7 @@ use crate::sequencer::removers::Removers;
 use crate::transaction::census::Census;
 
 const CLONE_PAGE_ENTRIES: usize = 1024;
+const USUAL_UMASK: u16 = 0o022;
 
 fn access_to_copy(kind: Kind) -> u16 {
     if kind == Kind::Dir { READ | SEARCH } else { READ }
@@ -43,7 +47,7 @@ impl Transaction {
     pub(super) fn make_parent(&mut self, place: &Resolved<'_>, mode: Option<u16>) -> Result<InodeId> {
         let folder = self.make_at(place, Kind::Dir, mode, None)?;
         // One that keeps its own maker out gives answers that a rival's might not.
-        let is_open = mode.is_none_or(|mode| mode & 0o700 == 0o700);
+        let is_open = self.first_permissions(place, Kind::Dir, mode).0 & 0o700 == 0o700;
         if let Some(name) = place.name.as_deref().filter(|_| place.is_first_look && is_open) {
             self.parents.made(folder, DirEntry::key(place.folder_id(), name));
         }
@@ -95,6 +99,8 @@ impl Transaction {
                 inode.owner
             )));
         }
+        // It keeps its ACL, and gets the mode that a new file would.
+        let mode = mode.map(|mode| self.first_permissions(place, Kind::File, Some(mode)).0);
         match mode.filter(|&mode| mode != inode.mode && self.owns(&inode)) {
             Some(mode) => {
                 self.check_not_misled(place, file, None)?;
@@ -268,8 +274,8 @@ impl Transaction {
         }
     }
 
-    /// The copies belong to the user, keep the originals' modes, times and notes, and share no inode. Each wants as many
-    /// copies as its original or as the folder that is copied into, whichever is more.
+    /// The copies belong to the user, keep the originals' modes, [ACLs](Acls::of_copy), times and notes, and share no inode.
+    /// Each wants as many copies as its original or as the folder that is copied into, whichever is more.
     pub(super) fn clone_to(&mut self, from: &FsPath, to: &FsPath, recursive: bool) -> Result<()> {
         let named = self.resolve(from, Resolution::to_read(from))?;
         let is_link = named.found()?.kind == Kind::Symlink;
@@ -295,9 +301,8 @@ impl Transaction {
         }
         self.reads.about(from.as_str());
         let mut times = Vec::new();
-        let storage = (target.folder.copies, target.folder.coding);
         let (top, inode) =
-            self.clone_inode(original, (target.folder_id(), &target.folder), storage, from, &mut times)?;
+            self.clone_inode(original, (target.folder_id(), &target.folder), &target.folder, from, &mut times)?;
         let is_tree = original.kind == Kind::Dir;
         if is_tree {
             self.regrade(top.inode, None, &target.ancestors);
@@ -311,7 +316,8 @@ impl Transaction {
             }
             for (name, child) in page {
                 self.check_not_misled(&place, child.inode, Some(access_to_copy(child.kind)))?;
-                let (child_copy, child_inode) = self.clone_inode(child, (copy, &inode), storage, from, &mut times)?;
+                let (child_copy, child_inode) =
+                    self.clone_inode(child, (copy, &inode), &target.folder, from, &mut times)?;
                 self.set_name(copy, &name, Some(child_copy));
                 if child.kind == Kind::Dir {
                     self.regrade(child_copy.inode, None, &[]);
@@ -345,12 +351,12 @@ impl Transaction {
         &mut self,
         original: DirEntry,
         into: (InodeId, &Inode),
-        storage: (u8, Coding),
+        destination: &Inode,
         from: &FsPath,
         times: &mut Vec<(DirEntry, i64)>,
     ) -> Result<(DirEntry, Inode)> {
         let original = self.read_original(original, from)?;
-        let (copy, made) = self.make_copy(&original, into, storage, from)?;
+        let (copy, made) = self.make_copy(&original, into, destination, from)?;
         times.push((copy, original.mtime_ns));
         Ok((copy, made))
     }
@@ -365,11 +371,12 @@ impl Transaction {
         Ok(Original { inode, mtime_ns, attachments, bytes })
     }
 
+    /// `destination` is the folder that the top of the whole copy goes into.
     pub(super) fn make_copy(
         &mut self,
         Original { inode, attachments, bytes, .. }: &Original,
         into: (InodeId, &Inode),
-        (copies_min, coding): (u8, Coding),
+        destination: &Inode,
         from: &FsPath,
     ) -> Result<(DirEntry, Inode)> {
         // Another user's program must not come to run with our rights.
@@ -378,8 +385,8 @@ impl Transaction {
         let (copy, made) = self.make(
             into,
             inode.kind,
-            mode,
-            (inode.copies.max(copies_min), inode.coding.or(coding)),
+            destination.acls.of_copy(inode.kind, mode, &inode.acls),
+            (inode.copies.max(destination.copies), inode.coding.or(destination.coding)),
             inode.target.clone(),
         )?;
         for (key, attached) in attachment_keys(copy.inode).into_iter().zip(attachments).filter(|(_, it)| it.is_some()) {
@@ -400,15 +407,11 @@ impl Transaction {
         place.check_vacant()?;
         place.check_suits(kind)?;
         let name = self.require_rename(place)?;
-        let mode = check_mode(mode.unwrap_or(match kind {
-            Kind::File | Kind::Fifo | Kind::Socket => 0o644,
-            Kind::Dir => 0o755,
-            Kind::Symlink => 0o777,
-        }))?;
+        mode.map(check_mode).transpose()?;
         let (entry, inode) = self.make(
             (place.folder_id(), &place.folder),
             kind,
-            mode,
+            self.first_permissions(place, kind, mode),
             (place.folder.copies, place.folder.coding),
             target,
         )?;
@@ -419,12 +422,25 @@ impl Transaction {
         Ok(entry.inode)
     }
 
+    /// The mode and the ACLs of what is made at `place`.
+    fn first_permissions(&self, place: &Resolved<'_>, kind: Kind, mode: Option<u16>) -> (u16, Acls) {
+        let (mode, umask) = match (mode, kind) {
+            (Some(mode), _) => (mode, self.umask),
+            (None, Kind::File | Kind::Fifo | Kind::Socket) => (0o666, USUAL_UMASK),
+            (None, Kind::Dir) => (0o777, USUAL_UMASK),
+            (None, Kind::Symlink) => (0o777, 0),
+        };
+        // Workers and gateways rely on the modes in there, whatever the root passes on.
+        let is_system = || place.name.as_deref().is_some_and(|name| is_system_folder(place.folder_id(), name));
+        place.folder.acls.bequest(kind, mode).filter(|_| !is_system()).unwrap_or((mode & !umask, Acls::NONE))
+    }
+
     /// A new inode starts with one link, which the caller must give it.
     fn make(
         &mut self,
         (folder_id, folder): (InodeId, &Inode),
         kind: Kind,
-        mode: u16,
+        (mode, acls): (u16, Acls),
         (copies, coding): (u8, Coding),
         target: Option<String>,
     ) -> Result<(DirEntry, Inode)> {
@@ -444,6 +460,7 @@ impl Transaction {
             born_in: None,
             parent: is_folder.then_some(folder_id),
             coding,
+            acls,
         };
         self.put_inode(entry.inode, &inode);
         self.writes.touch(entry);

@@ -6,18 +6,16 @@
 use std::borrow::Cow;
 use std::iter;
 
+pub(super) use pactfs_types::acl::{EXECUTE as SEARCH, READ, WRITE};
 use pactfs_types::op::{Kind, SYSTEM_FOLDER, is_held_path};
 use pactfs_types::site::link_destination;
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
-use super::Transaction;
+use super::{FIRST_INODE_INDEX, Transaction};
 use crate::rows::view::ReadView;
 use crate::rows::{DirEntry, Inode};
 
-pub(super) const READ: u16 = 4;
-pub(super) const WRITE: u16 = 2;
-pub(super) const SEARCH: u16 = 1;
 pub(super) const STICKY: u16 = 0o1000;
 /// As on Linux.
 const LINKS_FOLLOWED_MAX: u32 = 40;
@@ -111,11 +109,14 @@ pub(super) fn not_a_folder(path: &FsPath) -> Error {
 }
 
 fn allows(inode: &Inode, user: &User, access: u16) -> bool {
-    user.is_allowed(&inode.owner, &inode.group, inode.mode, access)
+    match inode.kind {
+        Kind::Dir => inode.permissions().allow_in_folder(user, access),
+        _ => inode.permissions().allow(user, access),
+    }
 }
 
 impl ReadView<'_> {
-    /// Whether a file's own mode keeps somebody other than its owner from writing it.
+    /// Whether a file's own permissions keep somebody other than its owner from writing it.
     pub fn bars_writer(self, file: InodeId, user: &User) -> bool {
         self.get::<Inode>(&Inode::key(file)).is_some_and(|it| it.owner != user.name && !allows(&it, user, WRITE))
     }
@@ -298,8 +299,10 @@ impl Transaction {
         }
         let user = self.user.clone();
         for stranger in place.link_owners.iter().filter(|&owner| *owner != user.name) {
-            let allows =
-                |inode: &Inode, access| inode.owner == *stranger || (inode.mode & (inode.mode >> 3)) & access == access;
+            let allows = |inode: &Inode, access| {
+                let mode = inode.plain_mode();
+                inode.owner == *stranger || mode & (mode >> 3) & access == access
+            };
             let inode = self.read_inode(id)?;
             let is_his = inode.owner == *stranger;
             let mut is_open = is_his || access.is_some_and(|access| allows(&inode, access));
@@ -356,7 +359,8 @@ impl Transaction {
         }
         self.require_still(file, access, path)?;
         self.check_not_misled(&place, file, Some(access))?;
-        let is_open = self.expected == Some(file) || (is_held_path(path) && self.held.has(file));
+        let is_new = self.made(file) && file.index >= self.inodes_before_step.saturating_add(FIRST_INODE_INDEX);
+        let is_open = is_new || self.expected == Some(file) || (is_held_path(path) && self.held.has(file));
         if !(is_open && self.owns(&inode) || self.is_opened_for(path, access)) {
             self.require(&inode, access, path)?;
         }
@@ -383,9 +387,9 @@ impl Transaction {
         if self.may(inode, access) { Ok(()) } else { Err(self.denied(inode, path)) }
     }
 
-    pub(super) fn denied(&self, Inode { mode, owner, group, .. }: &Inode, path: &FsPath) -> Error {
-        let user = &self.user.name;
-        Error::denied(format!("{path}: {user} is refused by mode {mode:03o}, owner {owner}, group {group}"))
+    pub(super) fn denied(&self, Inode { mode, owner, group, acls, .. }: &Inode, path: &FsPath) -> Error {
+        let (user, acl) = (&self.user.name, if acls.extend_mode() { ", and an ACL; see `pactfs getfacl`" } else { "" });
+        Error::denied(format!("{path}: {user} is refused by mode {mode:03o}, owner {owner}, group {group}{acl}"))
     }
 
     /// Checks that the user may add the name at `place`, or replace or remove what has it. Returns that name.

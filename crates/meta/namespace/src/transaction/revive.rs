@@ -27,12 +27,7 @@ impl Transaction {
         }
         target.check_suits(Kind::File)?;
         let name = self.require_rename(&target)?;
-        let (copy, _) = self.make_copy(
-            &original,
-            (target.folder_id(), &target.folder),
-            (target.folder.copies, target.folder.coding),
-            from,
-        )?;
+        let (copy, _) = self.make_copy(&original, (target.folder_id(), &target.folder), &target.folder, from)?;
         self.writes.touch(copy).mtime_ns = Some(original.mtime_ns);
         if let Some(replaced) = target.entry {
             self.note_removed(replaced, &target);

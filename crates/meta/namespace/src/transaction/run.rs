@@ -31,7 +31,7 @@ impl Transaction {
         let inodes_made = self.inodes_made;
         self.prepared = None;
         (self.expected, self.open_files.own, self.work_left) = (None, None, Some(*budget));
-        self.confined_depth = 0;
+        (self.confined_depth, self.umask, self.inodes_before_step) = (0, 0, inodes_made);
         self.trace.begin_step();
         let mut answer_bytes = 0;
         self.reads.follows_lookup = is_making_by_mount(step);
@@ -148,6 +148,10 @@ impl Transaction {
             }
             Op::Confine { depth } => {
                 self.confined_depth = usize::from(*depth);
+                return Ok(Answer::Done);
+            }
+            Op::Umask(umask) => {
+                self.umask = umask & 0o777;
                 return Ok(Answer::Done);
             }
             Op::ExpectVersion { path, inode, version } => {

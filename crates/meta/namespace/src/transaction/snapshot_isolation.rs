@@ -12,7 +12,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::mem;
 
-use pactfs_types::op::{Answer, AttributeChange, JOBS_FOLDER, Kind, Op, SYSTEM_FOLDER};
+use pactfs_types::op::{Answer, JOBS_FOLDER, Kind, Op, SYSTEM_FOLDER};
 use pactfs_types::{FsPath, InodeId, Position, Read, Result};
 use rustc_hash::FxHashMap;
 
@@ -110,13 +110,7 @@ fn is_fence(op: &Op) -> bool {
 }
 
 fn only_sets_times(op: &Op) -> bool {
-    matches!(
-        op,
-        Op::SetAttributes {
-            change: AttributeChange { mode: None, owner: None, group: None, copies: None, coding: None, .. },
-            ..
-        }
-    )
+    matches!(op, Op::SetAttributes { change, .. } if change.sets_only_times())
 }
 
 /// What is decided now, with no table of recent writes to spare any lookup.

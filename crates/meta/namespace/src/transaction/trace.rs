@@ -3,6 +3,7 @@
 //! It is kept here, where paths are resolved, so that no symbolic link or held path can hide what it led to. Whoever runs the steps
 //! takes the reads and the refusals after each request, and the changes once they are committed.
 
+use pactfs_types::acl::{Acl, AclChange};
 use pactfs_types::audit::{Access, AuditAction};
 use pactfs_types::op::{AttributeChange, Op};
 use pactfs_types::quota::Limit;
@@ -211,7 +212,7 @@ impl Trace {
                 Access::new(Action::Inspect)
             }
             Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
-            Op::Confine { .. } => Access::new(Action::Inspect),
+            Op::Confine { .. } | Op::Umask(_) => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. }
@@ -267,10 +268,23 @@ fn bytes_of(access: &Access) -> usize {
 }
 
 fn describe_attributes(
-    AttributeChange { mode, owner, group, mtime_ns, atime_ns, copies, .. }: &AttributeChange,
+    AttributeChange { mode, owner, group, mtime_ns, atime_ns, copies, acl, .. }: &AttributeChange,
 ) -> String {
+    let text = |acl: Option<&Acl>| Some(acl.map_or("none".to_owned(), Acl::to_string));
+    let (access_acl, default_acl) = match acl.as_deref() {
+        None => (None, None),
+        Some(AclChange::Access(acl)) => (text(acl.as_ref()), None),
+        Some(AclChange::Default(acl)) => (None, text(acl.as_ref())),
+        // Every copy that has no ACL says so.
+        Some(AclChange::Both(acls)) => (
+            acls.extend_mode().then(|| acls.access(mode.unwrap_or(0)).to_string()),
+            acls.default_acl().map(Acl::to_string),
+        ),
+    };
     listed([
         ("mode", mode.map(|mode| format!("{mode:o}"))),
+        ("acl", access_acl),
+        ("default_acl", default_acl),
         ("owner", owner.clone()),
         ("group", group.clone()),
         ("mtime_ns", mtime_ns.map(|ns| ns.to_string())),

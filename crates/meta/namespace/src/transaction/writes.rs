@@ -266,7 +266,7 @@ impl WriteSet {
 
     pub(super) fn turn(&mut self, DirEntry { inode, kind }: DirEntry, turn: Turn) {
         if let Turn::Removed(way) | Turn::WentWith { way, .. } = &turn {
-            self.bytes += wire::encode(way).len();
+            self.bytes += wire::encode(way).len() + way.acl_bytes();
             self.strands_names |= kind == Kind::Dir;
         }
         self.bytes += TOUCH_BYTES;

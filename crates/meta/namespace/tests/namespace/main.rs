@@ -1,5 +1,6 @@
 //! The namespace through its public interface, over a store in memory.
 
+mod acls;
 mod attributes;
 mod bad_input;
 mod block_life;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use pactfs_namespace::{Snapshot, Transaction};
+use pactfs_types::acl::{Acl, AclChange, Named};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{AttributeChange, Detail, Fields, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
 use pactfs_types::quota::{Limit, QuotaSubject};
@@ -105,6 +106,16 @@ fn show(outcome: Outcome) -> Result<String, String> {
     })
 }
 
+/// From `750+bob=5+@c=0`: a mode, and then users and groups. The mask allows all.
+fn parse_acl(text: &str) -> Acl {
+    let mut parts = text.split('+');
+    let plain = Acl::of_mode(u16::from_str_radix(parts.next().unwrap(), 8).unwrap());
+    let entry = |(name, rights): (&str, &str)| {
+        (name.strip_prefix('@').map_or(Named::User(name.into()), |it| Named::Group(it.into())), rights.parse().unwrap())
+    };
+    Acl { mask: Some(0o7), named: parts.map(|it| entry(it.split_once('=').unwrap())).collect(), ..plain }
+}
+
 pub fn parse(text: &str) -> Vec<Action> {
     let words: Vec<&str> = text.split_whitespace().collect();
     let path = |index: usize| words[index].parse::<FsPath>().unwrap();
@@ -170,6 +181,10 @@ pub fn parse(text: &str) -> Vec<Action> {
         "hold" => Op::Hold { path: path(1) },
         "ln-s" => Op::Symlink { target: words[1].into(), path: path(2) },
         "chmod" => set(AttributeChange { mode: mode(), ..unset }),
+        "setfacl" | "default-acl" => {
+            let change = if words[0] == "setfacl" { AclChange::Access } else { AclChange::Default };
+            set(AttributeChange { acl: Some(Box::new(change(Some(parse_acl(words[2]))))), ..unset })
+        }
         "chown" => set(AttributeChange { owner: Some(words[2].into()), ..unset }),
         "chgrp" => set(AttributeChange { group: Some(words[2].into()), ..unset }),
         "touch-h" => set(AttributeChange { mtime_ns: Some(number(2) as i64), of_link: true, ..unset }),

@@ -282,7 +282,7 @@ impl TrackedSnapshot {
         if let Some(round) = first(InodeChange::Permissions)
             && let Some(Shown { stat: old, .. }) = self.read_before(round, folder, path).await?.ok().filter(is_same)
         {
-            (now.mode, now.owner, now.group) = (old.mode, old.owner, old.group);
+            (now.mode, now.acls, now.owner, now.group) = (old.mode, old.acls, old.owner, old.group);
         }
         if let Some(round) = first(InodeChange::Times).filter(|&round| self.earlier[round].pin.is_some())
             && let Some(Shown { stat: old, .. }) = self.read_at(round, path).await?.ok().filter(is_same)

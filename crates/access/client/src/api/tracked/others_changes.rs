@@ -113,7 +113,7 @@ impl TrackedSnapshot {
         // A file that the job removes is kept, but an empty folder is not.
         let Some(now) = now else { return if old.kind == Kind::File { Err(changed_by_both(path)) } else { Ok(()) } };
         let is_own = self.earlier.iter().any(|round| round.inodes.get(&now.inode) == Some(&InodeChange::Permissions));
-        if !is_own && permissions(&now) != permissions(old) {
+        if !is_own && now.permissions() != old.permissions() {
             return Err(changed_by_both(path));
         }
         self.check_bytes(round, path, &now)
@@ -130,7 +130,7 @@ impl TrackedSnapshot {
         let what = match then {
             Some(then) if then.inode == now.inode => return Ok(()),
             _ if old.kind == Kind::Symlink && now.kind == Kind::Dir => "another folder",
-            Some(then) if then.kind == now.kind && permissions(&then) != permissions(&now) => {
+            Some(then) if then.kind == now.kind && then.permissions() != now.permissions() => {
                 "something with another mode, owner or group"
             }
             _ => return Ok(()),
@@ -179,10 +179,6 @@ impl TrackedSnapshot {
         }
         Ok(None)
     }
-}
-
-fn permissions(stat: &Stat) -> (u16, &str, &str) {
-    (stat.mode, &stat.owner, &stat.group)
 }
 
 fn if_there<T>(result: Result<T>) -> Result<Option<T>> {

@@ -77,7 +77,7 @@ impl Folder {
     }
 
     pub fn is_public(&self, file: &Stat) -> bool {
-        is_public(file.mode, self.listed.way.iter().chain([&self.listed.stat]).map(|folder| folder.mode))
+        is_public(file.plain_mode(), self.listed.way.iter().chain([&self.listed.stat]).map(Stat::plain_mode))
     }
 
     fn weight(&self) -> usize {

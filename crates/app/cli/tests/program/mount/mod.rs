@@ -1,5 +1,6 @@
 //! Mounts, for every day and of one transaction. `scripts/test` installs the programs that these need.
 
+mod acls;
 mod all_users;
 mod appends;
 mod coherence;
