@@ -25,7 +25,7 @@ The prototype asked a member once for each transaction. But a transaction's firs
 if the client has it.
 
 A first read takes a layout of up to 128 extents. A file whose base changes with every commit would otherwise cost each transaction up to 200 KB. The fourth read asks for up
-to 2,048. A file of more has no map, and so is no longer cached either. A read that meets a patched page, or crosses the end of an extent, is a side read as before.
+to 2,048. A file of more had no map, until [maps came in windows](a-patch-tasks-wire.md). A read that meets a patched page, or crosses the end of an extent, is a side read as before.
 
 The cache now holds regions of blocks, which never change. That removed the coordinator's invalidation log, `Op::Revalidate`, and the cache's spans of positions.
 

@@ -79,6 +79,7 @@ impl Knobs {
                 buffer_bytes_max: dice.pick(&[1 << 14, 1 << 20]),
                 upload_bytes_max: dice.pick(&[1 << 16, 1 << 20]),
                 cache_bytes_max: dice.pick(&[0, 1 << 21, 1 << 26]),
+                map_extents: [1, 3, 32, 2048][trouble_ms as usize % 4],
                 snapshots_in_transactions: true,
                 ..Options::default()
             },

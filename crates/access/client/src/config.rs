@@ -108,6 +108,8 @@ pub struct Options {
     pub stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
     pub cache_bytes_max: u64,
+    /// The most extents of a file's layout that one answer brings. A larger layout comes in windows of so many.
+    pub map_extents: u32,
     /// The most memory for the small files that mounts open. The pieces of larger files that batch scripts share have as much again.
     pub small_files_bytes_max: u32,
     /// How much more of a transaction's log travels with each request of a replay.
@@ -151,6 +153,7 @@ impl Default for Options {
             stretch_parts: 16,
             stream_parts_max: 512,
             cache_bytes_max: 64 << 20,
+            map_extents: pactfs_types::file_map::MAP_EXTENTS_MAX,
             small_files_bytes_max: 256 << 20,
             replay_bytes_max: 16 << 10,
             compress: true,

@@ -31,7 +31,7 @@ pub enum Answer {
     Note(Bytes),
     Snapshots(Vec<NamedSnapshot>),
     Path(FsPath),
-    /// Nothing, if the file has no base, or one of too many extents.
+    /// Nothing, if the file has no base, or only a small map was wanted.
     Map(Option<Box<FileMap>>),
     Xattrs(Xattrs),
     /// Nothing, if they are too many.
@@ -65,9 +65,11 @@ pub struct FileMap {
     pub ticket_macs: Vec<[u8; 16]>,
 }
 
-/// Where all the bytes of a base are.
+/// Where the bytes of a base are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseLayout {
+    /// The offsets in the file of which it tells. Unless the base has very many extents, those are all.
+    pub window: std::ops::Range<u64>,
     /// In order.
     pub extents: Vec<Extent>,
     /// They have no tickets.

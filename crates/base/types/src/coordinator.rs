@@ -249,6 +249,7 @@ pub enum Response {
     BlockManager(block_manager::Response),
     /// `None` if only the coordinator can tell.
     Located(Option<Located>),
+    Mapped(Box<(Located, crate::op::FileMap)>),
     /// None if it cannot measure its disk.
     Room(Option<Room>),
 
@@ -337,6 +338,8 @@ pub struct SideRead {
     pub length: u64,
     /// As in [`Execute`].
     pub warrant: Option<Warrant>,
+    /// A transaction may ask for the file's map too. If it has one, the answer is `Mapped`.
+    pub map: Option<crate::file_map::MapWanted>,
 }
 
 /// What entitles a side read to its snapshot.

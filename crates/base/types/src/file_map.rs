@@ -2,14 +2,29 @@
 //!
 //! A map travels with only the signatures of its proofs and tickets. Both sides build the signed claims with the functions here.
 
+use serde::{Deserialize, Serialize};
+
 use crate::answer::{BaseLayout, Extent, FileMap};
 use crate::ticket::{BaseId, Bearer, ExtentProof, Key, PagesTicket, Signed, Validity};
 use crate::{BlockId, Reign};
 
-/// The most extents in a map.
+/// The most extents in one answer.
 pub const MAP_EXTENTS_MAX: u32 = 2048;
+/// A [small](MapWanted::from) map's bitmap may have this many bytes for each extent that it may have. That is half of their size.
+pub const SMALL_BITMAP_BYTES_PER_EXTENT: usize = 32;
 /// One ticket has so many bytes of the bitmap, which stand for 8 MiB or more. A ticket goes with every read, so it must stay small.
 const TICKET_BITMAP_BYTES: usize = 256;
+
+/// Which map a reader asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapWanted {
+    /// If this is the file's base, its layout is left out.
+    pub known: Option<BaseId>,
+    pub extents_max: u32,
+    /// The layout is to begin at this offset, and go as far as `extents_max` lets it. With none, the map is wanted only if it is
+    /// small: its whole layout fits, and so does its [bitmap](SMALL_BITMAP_BYTES_PER_EXTENT).
+    pub from: Option<u64>,
+}
 
 impl FileMap {
     /// Lets `bearer` read what the snapshot shows of the base.
@@ -17,7 +32,7 @@ impl FileMap {
         self.terms = Some((bearer, validity));
         let count = self.patched.len().div_ceil(TICKET_BITMAP_BYTES).max(1);
         self.ticket_macs = (0..count).filter_map(|number| Some(key.sign(self.claim(number)?).mac)).collect();
-        if let Some(BaseLayout { extents, blocks, proof_macs }) = &mut self.layout {
+        if let Some(BaseLayout { extents, blocks, proof_macs, .. }) = &mut self.layout {
             let claim = |extent: &Extent| claim_of(self.base, validity.reign, extent, blocks[extent.block as usize].id);
             *proof_macs = extents.iter().map(|extent| key.sign(claim(extent)).mac).collect();
         }

@@ -21,7 +21,6 @@ use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::schedules::Cadence;
 use crate::snapshots::ChangeCursor;
-use crate::ticket::BaseId;
 pub use crate::used_rows::NOTE_BYTES_MAX;
 use crate::used_rows::NoteOfRows;
 use crate::{Error, FsPath, InodeId, Position, Result, TaskLabel};
@@ -209,12 +208,11 @@ pub enum Op {
         replaced: Option<FsPath>,
         transient: Vec<String>,
     },
-    /// Gives a [`FileMap`], unless the file's base has more than `extents_max` extents and is not the `known` one. It takes the
-    /// right to read the file, and reads the path alone. The client's later `HasRead`s say what it used.
+    /// Gives a [`FileMap`], unless the file has no such map as is wanted. It takes the right to read the file, and reads the path
+    /// alone. The client's later `HasRead`s say what it used.
     Map {
         path: FsPath,
-        known: Option<BaseId>,
-        extents_max: u32,
+        wanted: crate::file_map::MapWanted,
     },
 
     /// Makes a FIFO or a socket. Only its name and attributes are stored: what passes through it stays on one machine.

@@ -7,15 +7,19 @@
 //! For example, a task reads 32 ranges of a file that a thousand others are patching. Its first read calls the coordinator. The other
 //! 31 call no namenode, unless one meets a patched page or crosses the end of an extent. That one is a
 //! [side read](super::side_reads). All are validated as side reads are.
+//!
+//! The coordinator gives only small maps. A large one comes from another member, with a later side read. A layout of very many
+//! extents comes in *windows*, each of which is fetched once reads have missed it for about as much as it costs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_types::datanode::ReadPermit;
-use pactfs_types::file_map::MAP_EXTENTS_MAX;
+use pactfs_types::file_map::MapWanted;
 use pactfs_types::op::{BaseLayout, Extent, FileMap, Located, LocatedBlock, ReadVersion};
 use pactfs_types::ticket::{BaseId, ExtentProof, PagesTicket, Signed};
 use pactfs_types::{FsPath, Reign};
@@ -23,31 +27,64 @@ use parking_lot::Mutex;
 
 use super::range::FileRange;
 use super::tickets::TICKET_AGE_MAX;
+use crate::link::cluster::ClusterLink;
 
-/// A layout takes about 250 bytes for each extent, so all of them together take at most 32 MiB.
 const LAYOUTS_MAX: usize = 64;
+/// A layout takes about 250 bytes for each extent, so all of them together take at most 32 MiB.
+const KEPT_EXTENTS_MAX: usize = 128 << 10;
 /// A layout is fetched again after this long, since copies move and datanodes go down.
 const LAYOUT_LIFE: Duration = Duration::from_secs(30);
 const TXN_FILES_MAX: usize = 64;
-/// A first read takes only a layout that costs little more than the read itself.
-const FIRST_EXTENTS_MAX: u32 = 128;
-/// A transaction that has read a file so often asks for a larger one.
-const READS_BEFORE_LARGE_LAYOUT: u32 = 4;
+/// A first read takes only a map that costs little more than the read itself, and so this share of a window.
+const FIRST_SHARE: u32 = 16;
+/// A transaction that has read a file so often asks for a large map, and again whenever that count has doubled. It asks
+/// sooner if it needs no layout.
+const READS_BEFORE_LAYOUT: u32 = 4;
+const READS_BEFORE_BITMAP: u32 = 2;
+/// A side read costs about as much as sending this many extents.
+const EXTENTS_PER_MISS: u32 = 32;
 
 /// The layouts that all of a client's transactions share, whoever their users are. A layout alone lets nobody read.
 #[derive(Default)]
 pub struct Layouts(Mutex<BTreeMap<FsPath, Arc<KeptLayout>>>);
 
 pub struct KeptLayout {
-    pub base: BaseId,
+    base: BaseId,
     reign: Reign,
     fetched_at: Instant,
-    layout: BaseLayout,
+    /// By the offsets at which they begin.
+    windows: Mutex<BTreeMap<u64, BaseLayout>>,
+    /// The reads that no window has served.
+    misses: AtomicU32,
+}
+
+impl KeptLayout {
+    fn extents(&self) -> usize {
+        self.windows.lock().values().map(|window| window.extents.len()).sum()
+    }
+
+    fn with_window<T>(&self, offset: u64, look: impl FnOnce(&BaseLayout) -> Option<T>) -> Option<T> {
+        self.windows
+            .lock()
+            .range(..=offset)
+            .next_back()
+            .map(|(_, it)| it)
+            .filter(|it| offset < it.window.end)
+            .and_then(look)
+    }
 }
 
 impl Layouts {
+    /// What to ask for, and the layout that the answer may leave out.
+    pub fn wish(&self, cluster: &ClusterLink, path: &FsPath, is_first: bool) -> (MapWanted, Option<Arc<KeptLayout>>) {
+        let (known, extents) =
+            (self.likely(path, cluster.host.now(), cluster.coordinator.reign()), cluster.options.map_extents);
+        let (extents_max, from) = if is_first { (extents / FIRST_SHARE, None) } else { (extents, Some(0)) };
+        (MapWanted { known: known.as_ref().map(|known| known.base), extents_max, from }, known)
+    }
+
     /// The one that this path has lately led to. Only a transaction's own map can tell whether it still does.
-    pub fn likely(&self, path: &FsPath, now: Instant, reign: Reign) -> Option<Arc<KeptLayout>> {
+    fn likely(&self, path: &FsPath, now: Instant, reign: Reign) -> Option<Arc<KeptLayout>> {
         let mut layouts = self.0.lock();
         layouts.retain(|_, kept| now < kept.fetched_at + LAYOUT_LIFE && kept.reign >= reign);
         layouts.get(path).cloned()
@@ -65,12 +102,20 @@ impl Layouts {
         let Some(layout) = map.layout.take() else {
             return known.filter(|it| (it.base, it.reign) == (base, reign)).map(|kept| MappedFile { map, kept });
         };
-        let (kept, mut layouts) = (Arc::new(KeptLayout { base, reign, fetched_at: now, layout }), self.0.lock());
+        let mut layouts = self.0.lock();
+        let kept = layouts.remove(path).filter(|it| (it.base, it.reign) == (base, reign)).unwrap_or_else(|| {
+            Arc::new(KeptLayout { base, reign, fetched_at: now, windows: Mutex::default(), misses: 0.into() })
+        });
+        kept.windows.lock().insert(layout.window.start, layout);
         layouts.insert(path.clone(), kept.clone());
         if layouts.len() > LAYOUTS_MAX {
             // Many small files must not push out a large one, which costs most to fetch again.
-            let least = layouts.iter().min_by_key(|(_, it)| (it.layout.extents.len(), it.fetched_at))?.0.clone();
+            let least = layouts.iter().min_by_key(|(_, it)| (it.extents(), it.fetched_at))?.0.clone();
             layouts.remove(&least);
+        }
+        while layouts.values().map(|it| it.extents()).sum::<usize>() > KEPT_EXTENTS_MAX {
+            let oldest = layouts.iter().min_by_key(|(_, it)| it.fetched_at)?.0.clone();
+            layouts.remove(&oldest);
         }
         Some(MappedFile { map, kept })
     }
@@ -89,13 +134,23 @@ pub struct MappedFile {
 impl MappedFile {
     /// Gives `None` unless all of `range` lies in one extent and one ticket's range, and none of it is patched.
     pub fn find(&self, range: &FileRange) -> Option<MappedRange> {
-        let KeptLayout { base, reign, layout, .. } = &*self.kept;
-        let (ticket, (extent, proof)) =
-            (self.map.ticket_at(range.offset)?, layout.extent_at(range.offset, *base, *reign)?);
+        let (KeptLayout { base, reign, .. }, ticket) = (&*self.kept, self.map.ticket_at(range.offset)?);
+        let (extent, proof, block) = self.kept.with_window(range.offset, |layout| {
+            let (extent, proof) = layout.extent_at(range.offset, *base, *reign)?;
+            Some((extent, proof, layout.blocks[extent.block as usize].clone()))
+        })?;
         let start = extent.block_offset.checked_add((range.offset - extent.file_offset) as u32)?;
         let range = start..start.checked_add(range.length.try_into().ok()?)?;
         let is_whole = ticket.claim.readable(&proof.claim, range.clone()).first() == Some(&range);
-        is_whole.then(|| MappedRange { range, block: layout.blocks[extent.block as usize].clone(), proof, ticket })
+        is_whole.then_some(MappedRange { range, block, proof, ticket })
+    }
+
+    /// Notes a read that it could not serve, and says whether to ask for the window that begins there.
+    pub fn note_miss(&self, offset: u64, extents_max: u32) -> Option<MapWanted> {
+        self.kept.with_window(offset, |_| Some(())).is_none().then_some(())?;
+        let misses = self.kept.misses.fetch_add(1, Ordering::Relaxed).wrapping_add(1);
+        let is_due = misses.is_multiple_of(extents_max.div_ceil(EXTENTS_PER_MISS));
+        is_due.then_some(MapWanted { known: None, extents_max, from: Some(offset) })
     }
 }
 
@@ -149,8 +204,12 @@ struct TxnFile {
 
 pub enum MapLookup {
     Found(Arc<MappedFile>),
-    /// This read should ask for a map of at most so many extents.
-    Due(u32),
+    /// This read should ask the coordinator for the map, if that is small.
+    First,
+    /// It should ask a member for the map, but perhaps only if the layout is known.
+    Due {
+        needs_known_layout: bool,
+    },
     Unmapped,
 }
 
@@ -167,12 +226,14 @@ impl TxnMaps {
                 return MapLookup::Found(map.clone());
             }
             // Its tickets are too old, and it has shown that it goes on reading this file.
-            Some(_) => *file = TxnFile { reads: READS_BEFORE_LARGE_LAYOUT, map: None },
+            Some(_) => *file = TxnFile { reads: READS_BEFORE_LAYOUT, map: None },
             None => file.reads = file.reads.saturating_add(1),
         }
         match file.reads {
-            1 => MapLookup::Due(FIRST_EXTENTS_MAX),
-            READS_BEFORE_LARGE_LAYOUT => MapLookup::Due(MAP_EXTENTS_MAX),
+            1 => MapLookup::First,
+            reads @ READS_BEFORE_BITMAP.. if reads.is_power_of_two() => {
+                MapLookup::Due { needs_known_layout: reads < READS_BEFORE_LAYOUT }
+            }
             _ => MapLookup::Unmapped,
         }
     }

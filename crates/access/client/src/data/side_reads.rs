@@ -13,7 +13,8 @@ use std::sync::Arc;
 use pactfs_host::Instant;
 use pactfs_types::coordinator::{ReadGrant, Request, Response, SideRead};
 use pactfs_types::delegation::Warrant;
-use pactfs_types::op::Located;
+use pactfs_types::file_map::MapWanted;
+use pactfs_types::op::{FileMap, Located};
 use pactfs_types::ticket::{ReadTicket, Signed};
 use parking_lot::Mutex;
 
@@ -59,11 +60,22 @@ impl SideReader {
     }
 
     pub async fn locate(&self, grant: ReadGrant, warrant: Option<Warrant>, range: &FileRange) -> Option<Located> {
+        Some(self.locate_and_map(grant, warrant, range, None).await?.0)
+    }
+
+    pub async fn locate_and_map(
+        &self,
+        grant: ReadGrant,
+        warrant: Option<Warrant>,
+        range: &FileRange,
+        map: Option<MapWanted>,
+    ) -> Option<(Located, Option<FileMap>)> {
         let (ticket, ClusterLink { host, members, options, .. }) = (self.fresh_ticket()?, &*self.cluster);
         let FileRange { path, offset, length } = range.clone();
-        let request = Request::SideRead(Box::new(SideRead { grant, ticket, path, offset, length, warrant }));
+        let request = Request::SideRead(Box::new(SideRead { grant, ticket, path, offset, length, warrant, map }));
         match members.choose(Saving::CoordinatorLoad)?.call(&request, host.sleep(options.side_read_timeout)).await? {
-            Response::Located(located) => located,
+            Response::Located(located) => Some((located?, None)),
+            Response::Mapped(both) => Some((both.0, Some(both.1))),
             _ => None,
         }
     }

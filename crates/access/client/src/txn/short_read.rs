@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
+use pactfs_host::Instant;
 use pactfs_types::coordinator::ReadGrant;
-use pactfs_types::op::{Answer, Located, Op};
+use pactfs_types::op::{Answer, FileMap, Located, Op};
 use pactfs_types::{FsPath, Result};
 
 use super::driver::Driver;
 use crate::data::cache::{CacheLookup, Fill};
-use crate::data::maps::{MapLookup, MappedRange};
+use crate::data::maps::{KeptLayout, MapLookup, MappedRange};
 use crate::data::plane::DataPlane;
 use crate::data::range::{FileRange, Portion, concatenate, locate_step};
 use crate::data::read_plan::{read_as_located, read_as_permitted};
@@ -23,16 +24,24 @@ pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<O
     if !driver.is_untouched(range) {
         return Ok(None);
     }
-    match driver.maps.look_up(&range.path, cluster.host.now(), cluster.coordinator.reign()) {
-        MapLookup::Due(extents_max) => return read_and_map(driver, range, extents_max).await,
-        MapLookup::Found(map) => {
-            if let Some(mapped) = map.find(range).filter(|_| driver.note_side_read(range)) {
+    let asked_at = cluster.host.now();
+    let (wanted, known) = match driver.maps.look_up(&range.path, asked_at, cluster.coordinator.reign()) {
+        MapLookup::First => return read_and_map(driver, range).await,
+        MapLookup::Found(map) => match map.find(range) {
+            Some(mapped) if driver.note_side_read(range) => {
                 return Ok(read_mapped(driver, &range.path, mapped).await?.map(Ok));
             }
+            _ => (map.note_miss(range.offset, cluster.options.map_extents), None),
+        },
+        MapLookup::Due { needs_known_layout } => {
+            let (wanted, known) = plane.layouts.wish(cluster, &range.path, false);
+            ((known.is_some() || !needs_known_layout).then_some(wanted), known)
         }
-        MapLookup::Unmapped => {}
-    }
-    if let Some(located) = locate_for_reader(driver, range).await? {
+        MapLookup::Unmapped => (None, None),
+    };
+    if wanted.is_none()
+        && let Some(located) = locate_for_reader(driver, range).await?
+    {
         let portion = read_as_located(plane, range, located).await?;
         if portion.is_none() {
             driver.locations.forget().await;
@@ -40,18 +49,34 @@ pub async fn try_short_read(driver: &Arc<Driver>, range: &FileRange) -> Result<O
         return Ok(portion.map(Ok));
     }
     let Some(grant) = driver.grant_for_side_read(range) else { return Ok(None) };
-    match plane.side_reader.locate(ReadGrant::Transaction(grant), driver.warrant.clone(), range).await {
-        Some(located) if driver.note_side_read(range) => Ok(read_as_located(plane, range, located).await?.map(Ok)),
-        _ => Ok(None),
+    let grant = ReadGrant::Transaction(grant);
+    let found = plane.side_reader.locate_and_map(grant, driver.warrant.clone(), range, wanted).await;
+    let Some((located, map)) = found.filter(|_| driver.note_side_read(range)) else { return Ok(None) };
+    if let Some(portion) = map.and_then(|map| keep_map(driver, range, map, known, asked_at)) {
+        return Ok(Some(Ok(portion)));
     }
+    Ok(read_as_located(plane, range, located).await?.map(Ok))
 }
 
-/// Has the coordinator locate `range`, and give the file's map in the same answer.
-async fn read_and_map(driver: &Arc<Driver>, range: &FileRange, extents_max: u32) -> Result<Option<Result<Portion>>> {
+/// Gives `range` too, if the map finds that in the cache.
+fn keep_map(
+    driver: &Driver,
+    range: &FileRange,
+    map: FileMap,
+    known: Option<Arc<KeptLayout>>,
+    asked_at: Instant,
+) -> Option<Portion> {
+    let map = Arc::new(driver.plane.layouts.join(&range.path, map, known, asked_at)?);
+    driver.maps.keep(&range.path, asked_at, map.clone());
+    read_cached(&driver.plane, &range.path, &map.find(range)?)
+}
+
+/// Has the coordinator locate `range`, and give the file's map in the same answer if that is small.
+async fn read_and_map(driver: &Arc<Driver>, range: &FileRange) -> Result<Option<Result<Portion>>> {
     let (plane, path, asked_at) = (&driver.plane, &range.path, driver.cluster.host.now());
-    let known = plane.layouts.likely(path, asked_at, driver.cluster.coordinator.reign());
+    let (wanted, known) = plane.layouts.wish(&driver.cluster, path, true);
     let mut step = locate_step(range.clone());
-    step.push(Op::Map { path: path.clone(), known: known.as_ref().map(|known| known.base), extents_max });
+    step.push(Op::Map { path: path.clone(), wanted });
     let answers = match driver.run_locating(vec![step], range.length).await?.pop().ok_or_else(unexpected)? {
         Ok(answers) => answers,
         Err(refusal) => return Ok(Some(Err(refusal))),
@@ -61,12 +86,9 @@ async fn read_and_map(driver: &Arc<Driver>, range: &FileRange, extents_max: u32)
     };
     // If another caller has changed a name meanwhile, the map may be of another file.
     if driver.is_untouched(range)
-        && let Some(map) = map.and_then(|map| plane.layouts.join(path, *map, known, asked_at)).map(Arc::new)
+        && let Some(portion) = map.and_then(|map| keep_map(driver, range, *map, known, asked_at))
     {
-        driver.maps.keep(path, asked_at, map.clone());
-        if let Some(portion) = map.find(range).and_then(|mapped| read_cached(plane, path, &mapped)) {
-            return Ok(Some(Ok(Portion { version: Some(located.version), ..portion })));
-        }
+        return Ok(Some(Ok(Portion { version: Some(located.version), ..portion })));
     }
     if located.blocks.iter().any(|block| block.id.txn == driver.id) {
         return Ok(None);

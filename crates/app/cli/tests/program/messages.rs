@@ -99,6 +99,28 @@ fn a_task_that_patches_many_ranges_reads_them_with_no_call_to_a_member() {
 }
 
 #[test]
+fn a_file_with_more_extents_than_one_answer_holds_is_mapped_in_windows() {
+    const BLOCK_BYTES: usize = 64 << 10;
+    const BLOCKS: usize = 3000;
+    const READS: usize = 2000;
+    let shape = ClusterShape { schedulers: 1, workers: 1, slots: Some(1), ..small() };
+    let cluster = Cluster::with(shape);
+    let mut expected = Vec::from_iter((0..BLOCKS).flat_map(|block| [block as u8; BLOCK_BYTES]));
+    cluster.put("/large", &expected);
+    // All lie beyond the first window, and each in a page of its own.
+    let offsets = Vec::from_iter((0..READS).map(|nth| (2048 * 16 + nth * 7919 % (952 * 16)) * 4096));
+    cluster.put("/in", String::from_iter(offsets.iter().map(|offset| format!("{offset}\t1\n"))).as_bytes());
+    let spec = "name = 'job'\ninput = ['/in']\noutput = '/out'\nduplicates = false\n\
+                setup.command = 'pactfs cp /large $PACTFS_OUT/f'\nmap.command = 'pactfs-bench bench-task pile $PACTFS_OUT/f'";
+    std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+    cluster.sh("pactfs job run job.toml; pactfs get /out/f patched");
+    let calls = job_calls(&cluster);
+    offsets.into_iter().for_each(|offset| expected[offset] = expected[offset].wrapping_add(b'1'));
+    assert!(std::fs::read(cluster.scratch().join("patched")).unwrap() == expected);
+    assert!(calls.iter().sum::<u64>() < READS as u64 / 2, "{READS} reads made {calls:?} calls");
+}
+
+#[test]
 fn a_worker_opens_one_session_for_all_users() {
     let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(3), ..small() });
     cluster.put("/in", b"x\n");

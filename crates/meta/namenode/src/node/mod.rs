@@ -309,7 +309,7 @@ impl NamenodeState {
                 Ok(Response::Done)
             }
             Request::Audit(search) => Box::pin(self.search_audit_log(&call.peer, *search)).await.map(Response::Audit),
-            Request::SideRead(request) => self.side_read(&call.peer, &request).map(Response::Located),
+            Request::SideRead(request) => self.side_read(&call.peer, &request),
             Request::Revocations { .. } if call.peer.role == Role::User => Err(may_not(&call.peer).into()),
             Request::Revocations { other_than, list_version, remembered } => {
                 if call.peer.role == Role::Datanode {

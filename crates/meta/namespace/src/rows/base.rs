@@ -8,8 +8,8 @@ use pactfs_types::{Format, InodeId, Position};
 
 use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
+use crate::rows::size_key;
 use crate::rows::view::{ReadView, decode};
-use crate::rows::{Inode, size_key};
 
 const PAGE_BYTES_MIN: u64 = 4 << 10;
 /// A larger file has larger pages, so that its bitmap has at most 32 KiB.
@@ -23,9 +23,8 @@ pub struct FileBase {
     /// The size of the file, which a patch can change.
     pub size: u64,
     pub has_patches: bool,
-    /// Whether the file's permissions are older than all its patches. If not, the base may hold bytes that
-    /// were overwritten before a reader was let in.
-    pub has_older_permissions: bool,
+    /// The size of its [`PatchedPages`].
+    pub bitmap_bytes: usize,
 }
 
 /// The pages of a file in which a patch may have changed something.
@@ -42,13 +41,8 @@ impl<'a> ReadView<'a> {
     pub fn base(self, file: InodeId) -> Option<FileBase> {
         let row = self.row(&size_key(file)).filter(|_| self.had_format(Format(8), self.position()))?;
         let shape: Shape = decode(&row.value);
-        let patched = shape.log.filter(|_| shape.has_patches());
-        let has_older_permissions = match patched {
-            Some(log) => self.row(&Inode::key(file))?.written < log.oldest,
-            None => true,
-        };
         let id = shape.log.map_or(row.written, |log| log.base);
-        Some(FileBase { id, size: shape.size, has_patches: patched.is_some(), has_older_permissions })
+        Some(FileBase { id, size: shape.size, has_patches: shape.has_patches(), bitmap_bytes: pages_of(&shape).1 })
     }
 
     /// The extents of the base that meet `range`, in order and uncut.
@@ -58,9 +52,15 @@ impl<'a> ReadView<'a> {
 
     pub fn patched_pages(self, file: InodeId) -> Option<PatchedPages> {
         let shape = self.shape(file)?;
-        let page_bytes = shape.size.div_ceil(PAGES_MAX).next_power_of_two().max(PAGE_BYTES_MIN);
-        let mut bits = vec![0; if shape.has_patches() { shape.size.div_ceil(page_bytes * 8) as usize } else { 0 }];
+        let (page_bytes, bitmap_bytes) = pages_of(&shape);
+        let mut bits = vec![0; bitmap_bytes];
         self.patches(file, shape.patches())?.mark_pages(page_bytes, &mut bits);
         Some(PatchedPages { page_bytes, bits })
     }
+}
+
+/// The bytes of one of a file's pages, and of its bitmap.
+fn pages_of(shape: &Shape) -> (u64, usize) {
+    let page_bytes = shape.size.div_ceil(PAGES_MAX).next_power_of_two().max(PAGE_BYTES_MIN);
+    (page_bytes, if shape.has_patches() { shape.size.div_ceil(page_bytes * 8) as usize } else { 0 })
 }

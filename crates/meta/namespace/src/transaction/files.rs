@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::coordinator::SIDE_READ_BYTES_MAX;
-use pactfs_types::file_map::MAP_EXTENTS_MAX;
+use pactfs_types::file_map::{MAP_EXTENTS_MAX, MapWanted, SMALL_BITMAP_BYTES_PER_EXTENT};
 use pactfs_types::op::{
     self, BaseLayout, FILE_BYTES_MAX, FileMap, Located, LocatedBlock, PAGE_MAX, Piece, ReadVersion, WriteAt,
 };
@@ -219,20 +219,27 @@ impl Transaction {
         Ok(())
     }
 
-    pub(super) fn map(&mut self, path: &FsPath, known: Option<BaseId>, extents_max: u32) -> Result<Option<FileMap>> {
+    pub(super) fn map(&mut self, path: &FsPath, wanted: MapWanted) -> Result<Option<FileMap>> {
         let ((file, _), snapshot) = (self.open_file(path, READ)?, self.snapshot.clone());
         self.check_kept(file, path)?;
-        let Some(FileBase { id, size, .. }) = snapshot.view().base(file) else { return Ok(None) };
+        let Some(FileBase { id, size, bitmap_bytes, .. }) = snapshot.view().base(file) else { return Ok(None) };
         let (base, mut layout) = (BaseId { file, changed: id }, None);
-        if known != Some(base) {
-            let most = extents_max.min(MAP_EXTENTS_MAX) as usize;
-            let extents = Vec::from_iter(snapshot.view().base_extents(file, 0..FILE_BYTES_MAX).take(most + 1));
+        let (most, must_be_small) = (wanted.extents_max.min(MAP_EXTENTS_MAX) as usize, wanted.from.is_none());
+        if must_be_small && bitmap_bytes > most * SMALL_BITMAP_BYTES_PER_EXTENT {
+            return Ok(None);
+        }
+        if wanted.known != Some(base) {
+            let from = wanted.from.unwrap_or(0).min(FILE_BYTES_MAX);
+            let mut extents = Vec::from_iter(snapshot.view().base_extents(file, from..FILE_BYTES_MAX).take(most + 1));
             self.spend(extents.len())?;
-            if extents.len() > most {
+            let left_out = (extents.len() > most).then(|| extents.remove(most));
+            if must_be_small && left_out.is_some() {
                 return Ok(None);
             }
+            let start = extents.first().map_or(from, |first| from.min(first.offset));
+            let window = start..left_out.map_or(FILE_BYTES_MAX, |next| next.offset);
             let (extents, blocks) = self.locate_extents(extents)?;
-            layout = Some(BaseLayout { extents, blocks, proof_macs: Vec::new() });
+            layout = Some(BaseLayout { window, extents, blocks, proof_macs: Vec::new() });
         }
         Ok(snapshot.view().patched_pages(file).map(|PatchedPages { page_bytes, bits }| FileMap {
             base,

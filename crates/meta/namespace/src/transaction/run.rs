@@ -137,8 +137,8 @@ impl Transaction {
             Op::ChangedSince { snapshot, cursor } => return self.changed_since(snapshot, cursor).map(Answer::Changed),
             Op::ListSnapshots => return Ok(Answer::Snapshots(self.list_snapshots())),
             Op::Expect { path, inode } => return self.expect(path, *inode).map(|()| Answer::Done),
-            Op::Map { path, known, extents_max } => {
-                return self.map(path, *known, *extents_max).map(|map| Answer::Map(map.map(Box::new)));
+            Op::Map { path, wanted } => {
+                return self.map(path, *wanted).map(|map| Answer::Map(map.map(Box::new)));
             }
             Op::ReadXattrs { path } => return self.read_xattrs(path).map(Answer::Xattrs),
             Op::CheckRights { path, rights } => return self.check_rights(path, *rights).map(|()| Answer::Done),

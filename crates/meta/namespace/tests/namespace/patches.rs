@@ -201,15 +201,9 @@ fn the_base_keeps_its_id_until_it_is_folded_and_the_bitmap_has_each_patched_page
     scatter(&mut fs, [0, 4095, 8192, 40_000].into_iter());
     scatter(&mut fs, [99_999].into_iter());
     let base = fs.view().base(file).unwrap();
-    assert!(base.id == before.id && base.has_patches && base.has_older_permissions);
+    assert!(base.id == before.id && base.has_patches && base.bitmap_bytes == 4);
     let pages = fs.view().patched_pages(file).unwrap();
     assert_eq!((pages.page_bytes, pages.bits), (4096, vec![0b101, 0b10, 0, 0b1]));
-
-    let mut txn = fs.begin("admin");
-    fs.run(&mut txn, &parse("chmod /f 666")).unwrap();
-    fs.commit(&txn).unwrap();
-    fs.decide_all();
-    assert!(!fs.view().base(file).unwrap().has_older_permissions);
 
     fs.fold_all(file, 50, None);
     let folded = fs.view().base(file).unwrap();

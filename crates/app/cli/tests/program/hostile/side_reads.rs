@@ -2,7 +2,8 @@
 
 use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::{ReadGrant, SideRead};
-use pactfs_types::op::{Answer, Located};
+use pactfs_types::file_map::MapWanted;
+use pactfs_types::op::{Answer, FILE_BYTES_MAX, Located};
 
 use super::*;
 
@@ -18,6 +19,7 @@ impl Peer<'_> {
         let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
         (
             SideRead {
+                map: None,
                 grant: ReadGrant::Transaction(grant),
                 ticket: located.blocks[0].tickets[0].clone(),
                 path,
@@ -72,6 +74,27 @@ async fn it_tells_only_what_the_snapshot_proves_and_only_while_the_transaction_i
     let ReadGrant::Transaction(grant) = &later.grant else { unreachable!() };
     eve.ask(Request::Abort { txn: grant.claim.txn }).await.unwrap();
     eve.side_read_until(&later, Option::is_none).await;
+}
+
+#[tokio::test]
+async fn it_gives_a_window_of_a_map_whose_tickets_last_no_longer_than_the_one_shown() {
+    let target = Target::new();
+    target.cluster.sh("printf first | pactfs put - /public; printf end | pactfs write --offset 10 /public");
+    let eve = target.peer(Role::User, "eve");
+    let read = eve.read_public().await.0;
+    eve.side_read_until(&read, Option::is_some).await;
+    for (from, extents_max, window) in [(0, 1, 0..10), (11, 1, 10..FILE_BYTES_MAX), (7, 9, 7..FILE_BYTES_MAX)] {
+        let map = Some(MapWanted { known: None, extents_max, from: Some(from) });
+        let answer = eve.side_read(SideRead { map, ..read.clone() }).await;
+        let Ok(Response::Mapped(both)) = answer else { panic!("{answer:?}") };
+        assert_eq!(both.1.terms, Some((read.ticket.claim.bearer, read.ticket.claim.validity)));
+        assert_eq!(both.1.layout.map(|it| (it.window, it.extents.len())), Some((window, 1)));
+    }
+    let map = Some(MapWanted { known: None, extents_max: 1, from: None });
+    assert!(matches!(eve.side_read(SideRead { map, ..read.clone() }).await, Ok(Response::Located(Some(_)))));
+    let map = Some(MapWanted { known: None, extents_max: 9, from: Some(0) });
+    let secret = eve.side_read(SideRead { map, path: path("/kept/f"), length: 1, ..read }).await;
+    assert!(matches!(secret, Ok(Response::Located(None))), "{secret:?}");
 }
 
 #[tokio::test]

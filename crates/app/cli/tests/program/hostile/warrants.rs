@@ -116,6 +116,7 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
     let Answer::Located(located) = results.remove(0).unwrap().remove(0) else { panic!("it is not located") };
     let (ticket, shown) = (located.blocks[0].tickets[0].clone(), Some(warrant.clone()));
     let read = SideRead {
+        map: None,
         grant: ReadGrant::Transaction(grant.clone()),
         ticket,
         path: path("/ada"),
