@@ -2,9 +2,11 @@
 //!
 //! The submitter can forge any record. That may mislead their own job, but must not fill the scheduler's memory.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use pactfs_client::{EarlierRound, Files, TrackedSnapshot};
 use pactfs_types::op::Kind;
 use pactfs_types::used_rows::{NameRow, ReadRow, UsedRows};
@@ -22,6 +24,9 @@ const BYTES_MAX: usize = 128 << 20;
 /// The largest file of one task's rows. A forged one could take many times its size in memory.
 const FILED_BYTES_MAX: u64 = 48 << 20;
 const FILED_VALUES_MAX: usize = 12 << 20;
+/// This much of so many files is fetched at once, which is all of most.
+const FILED_START_BYTES: u64 = 512 << 10;
+const FILED_AT_ONCE: usize = 64;
 /// About what a byte of release 0.1.0's records takes in memory.
 const RELEASED_BYTE_BYTES: usize = 4;
 
@@ -30,7 +35,7 @@ pub struct History {
     tasks: Vec<Task>,
     pinned: BTreeSet<(Position, Source, ReadRow)>,
     shared: HashSet<Arc<ReadRow>>,
-    filed: Vec<(Commit, [u8; 32])>,
+    filed: BTreeMap<[u8; 32], Vec<Commit>>,
     released: Vec<(Option<Commit>, Reads)>,
     bytes: usize,
     lacks_tasks: bool,
@@ -56,7 +61,7 @@ impl History {
             }
             (TaskRows::None, _) => {}
             (TaskRows::Listed { used, pinned }, commit) => self.add_listed(*used, pinned, Source::Data, commit),
-            (TaskRows::Filed(hash), Some(commit)) => self.filed.push((commit, hash)),
+            (TaskRows::Filed(hash), Some(commit)) => self.filed.entry(hash).or_default().push(commit),
             (TaskRows::Filed(_) | TaskRows::TooMany, _) => self.lacks_tasks = true,
         }
     }
@@ -104,16 +109,11 @@ impl History {
         rounds: Vec<EarlierRound>,
     ) -> Result<JobRows> {
         let mut rows = JobRows::new(rounds);
-        for (commit, hash) in std::mem::take(&mut self.filed) {
-            match self.load(job, files, &commit, hash).await? {
-                Some(TaskRows::Listed { used, pinned }) => self.add_listed(*used, pinned, Source::Data, Some(commit)),
-                _ => self.lacks_tasks = true,
-            }
-        }
+        self.add_filed(job, files).await?;
         let mut converter = Converter::default();
         for (commit, mut reads) in std::mem::take(&mut self.released) {
             if let Some((hash, commit)) = reads.filed.zip(commit.as_ref()) {
-                reads = self.load(job, files, commit, hash).await?.unwrap_or(reads);
+                reads = self.load(job, files, commit, hash, None).await?.unwrap_or(reads);
             }
             self.lacks_tasks |= reads.is_partial || reads.filed.is_some() || self.bytes > BYTES_MAX;
             let task = if self.lacks_tasks { None } else { converter.convert(&reads, files).await? };
@@ -160,17 +160,47 @@ impl History {
         Ok(rows)
     }
 
+    /// Tasks that have read the same have files of the same hash, of which one is enough.
+    async fn add_filed(&mut self, job: JobId, files: &Files) -> Result<()> {
+        let read_start = async |(hash, commits): (_, Vec<Commit>)| {
+            (files.read_range(&job.filed_reads(commits[0].txn), 0, FILED_START_BYTES).await, hash, commits)
+        };
+        let mut starts = stream::iter(std::mem::take(&mut self.filed)).map(read_start).buffered(FILED_AT_ONCE).boxed();
+        while let Some((start, hash, commits)) = starts.next().await {
+            let whole = start.ok().filter(|start| (start.len() as u64) < FILED_START_BYTES);
+            let Some(TaskRows::Listed { used, mut pinned }) = self.load(job, files, &commits[0], hash, whole).await?
+            else {
+                self.lacks_tasks = true;
+                continue;
+            };
+            for commit in commits {
+                match self.bytes > BYTES_MAX {
+                    true => self.lacks_tasks = true,
+                    false => self.add_listed((*used).clone(), std::mem::take(&mut pinned), Source::Data, Some(commit)),
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// `whole` is the file's content, if that is at hand.
     async fn load<T: DeserializeOwned>(
         &self,
         job: JobId,
         files: &Files,
         commit: &Commit,
         hash: [u8; 32],
+        whole: Option<Bytes>,
     ) -> Result<Option<T>> {
         if self.bytes > BYTES_MAX {
             return Ok(None);
         }
-        let content = match files.read_range(&job.filed_reads(commit.txn), 0, FILED_BYTES_MAX).await {
+        let content = match whole {
+            Some(content) => Ok(content),
+            None => files.read_range(&job.filed_reads(commit.txn), 0, FILED_BYTES_MAX).await,
+        };
+        let content = match content {
             Err(error) if error.kind.ends_transaction() => return Err(error),
             content => content.ok().filter(|content| blake3::hash(content) == hash),
         };
