@@ -785,7 +785,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restored-parent-folder-loses-its-quota](restored-parent-folder-loses-its-quota.md) | A folder above a restored tree came back without its quota |
 | [restoring-tree-by-tree-opens-what-the-root-closed](restoring-tree-by-tree-opens-what-the-root-closed.md) | Restoring tree by tree opened what the root had closed |
 | [results-above-the-output-are-lost](results-above-the-output-are-lost.md) | What a task wrote in the folder above `$PACTFS_OUT` was thrown away |
-| [resume-misses-a-folder-of-own-writes](resume-misses-a-folder-of-own-writes.md) | A job resumes though a folder in which it read its own file has moved (open) |
+| [resume-misses-a-folder-of-own-writes](resume-misses-a-folder-of-own-writes.md) | A job resumes though a folder in which it read its own file has moved |
 | [resume-changes-pactfs-out](resume-changes-pactfs-out.md) | `$PACTFS_OUT` was another path after `job resume` |
 | [resume-misses-a-name-in-a-remade-folder](resume-misses-a-name-in-a-remade-folder.md) | Resuming missed a new name in a folder that the job had made again |
 | [resume-misses-file-taken-from-removed-folder](resume-misses-file-taken-from-removed-folder.md) | A job could be resumed though a file that it read was moved away, if it then removed that file's folder |

@@ -356,11 +356,12 @@ pub enum Op {
         follow: bool,
         fields: Fields,
     },
-    /// Fails as invalid if this name, or what has it, has been written in any way after that position. The names in a folder do
-    /// not count. That cannot be validated, so the transaction can no longer write.
+    /// Fails as invalid if this name, or what has it, has been written in any way after that position. The names in a folder, and
+    /// its times if those names have changed, count only `with_names`. That cannot be validated, so the transaction can no longer write.
     ExpectUnchangedSince {
         path: FsPath,
         since: Position,
+        with_names: bool,
     },
     /// As a `Write` of each piece at its offset, in order. The path is resolved only once.
     WriteScattered {

@@ -11,7 +11,8 @@
 //! Between those either is right, as when others undo their change.
 //!
 //! A published job is judged more strictly. It must also be stale if anybody, the job included, has written a name or a file that
-//! a task found. It need be current only if the job has written nothing, and none of its files has gained or lost a name.
+//! a task found. It need be current only if the job has written nothing, none of its files has gained or lost a name, and no
+//! folder has a new time that a task looked at for its own sake.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -142,6 +143,8 @@ struct Model {
     uncommitted: BTreeSet<Row>,
     /// The files whose names anybody has changed since the job began, which gives them a new version.
     relinked: BTreeSet<Inode>,
+    /// The folders at which a task's look has ended. It may have used their times, which change with any name in them.
+    timed: BTreeSet<Inode>,
 }
 
 /// `order` is the order file. All tasks of the rounds that it has begun must have finished.
@@ -345,6 +348,10 @@ impl Model {
                 self.touch(Row::Kind(folder, name), Use::Seen);
                 self.tree.get(Row::Kind(folder, name))
             }),
+            (TreeLook::Read(_), Value::Folder(folder)) if self.is_job_acting => {
+                self.timed.insert(folder);
+                TreeAnswer::Failed
+            }
             _ => TreeAnswer::Failed,
         }
     }
@@ -436,6 +443,10 @@ impl Model {
         match (look, found) {
             (TreeLook::Read(_), Value::File(file)) => Some(bytes(self.pins[round].get(Row::Bytes(file)))),
             (TreeLook::List(_), Value::Folder(folder)) => self.show_listing(folder, round, path),
+            (TreeLook::Read(_), Value::Folder(folder)) => {
+                self.timed.insert(folder);
+                Some(TreeAnswer::Failed)
+            }
             _ => Some(TreeAnswer::Failed),
         }
     }
@@ -496,8 +507,10 @@ impl Model {
         }
         let has_written = uses().any(|(_, what)| matches!(what, Use::Written(_)));
         let is_relinked = uses().any(|(row, _)| matches!(row, Row::Bytes(file) if self.relinked.contains(file)));
+        let has_new_time =
+            uses().any(|it| matches!(it, (Row::Name(folder, _), Use::WrittenByOthers) if self.timed.contains(folder)));
         match self.staleness() {
-            Staleness::Current if has_written || is_relinked => Staleness::Either,
+            Staleness::Current if has_written || is_relinked || has_new_time => Staleness::Either,
             verdict => verdict,
         }
     }

@@ -135,6 +135,10 @@ impl Shell {
                     path: at,
                     change: AttributeChange { copies: words[2].parse().ok(), ..Default::default() },
                 }],
+                "touch" => vec![Op::SetAttributes {
+                    path: at,
+                    change: AttributeChange { mtime_ns: Some(7), ..Default::default() },
+                }],
                 "mkdir" => vec![Op::Mkdir { path: at, parents: false, mode: None }],
                 "rm" => vec![Op::Remove { path: at, what: Removal::FileOrEmptyFolder }],
                 "rm-r" => vec![Op::Remove { path: at, what: Removal::Tree }],
@@ -578,6 +582,14 @@ async fn no_task_of_a_batch_has_seen_what_another_wrote_in_a_parent_that_both_ma
     for story in ["put f/a 7; cat f/s/a & put f/s/a 8", "put f/a 7; cat f/s/a & put f/s/a 8 | cat f/s/a"] {
         assert!(!is_refused(story).await, "{story}");
         assert!(is_refused(&format!("{story} | !rm-r f/s")).await, "{story}");
+    }
+}
+
+#[tokio::test]
+async fn a_folder_in_which_a_task_has_read_only_its_own_file_must_stay() {
+    for task in ["put e/new 7; cat e/new", "put d/s/new 7; cat d/s/new", "mkdir e/f; put e/f/new 7; cat e/f/new"] {
+        assert!(!is_refused(task).await, "{task}");
+        assert!(is_refused(&format!("{task} | !mv e g; mv d t")).await, "{task}");
     }
 }
 

@@ -4,7 +4,12 @@
 //! found. It covers bytes, modes, owners, links and all else at once, and a change that was set back still counts. A row that
 //! does not exist has no version. So a missing name must still be missing, and a listed folder must have the same names.
 //!
+//! A folder's time changes with any name in it, and nothing tells whether a program has used that time. It is taken to have, unless it
+//! has only gone through the folder to something else.
+//!
 //! Only the job's output is exempt. Where the rule cannot be applied, the answer is "cannot tell", which counts as stale.
+
+use std::collections::HashSet;
 
 use pactfs_client::{Aspect, Look};
 use pactfs_types::op::Op;
@@ -64,13 +69,21 @@ impl Settled {
         since: Position,
         accepted: &[FsPath],
     ) -> Result<Option<&FsPath>> {
+        let looked_at =
+            self.expected.iter().filter_map(|(look, _)| if let Look::At(path, _) = look { Some(path) } else { None });
+        let passed = self.passed.iter().map(|(path, ..)| path);
+        let gone_through = HashSet::<FsPath>::from_iter(looked_at.chain(passed).filter_map(FsPath::parent));
         let found = self.expected.iter().filter_map(|(look, digest)| match look {
-            Look::At(path, Aspect::Names) => Some(path),
-            Look::At(path, Aspect::Name) if *digest != NOTHING => Some(path),
+            Look::At(path, Aspect::Names) => Some((path, true)),
+            Look::At(path, Aspect::Name) if *digest != NOTHING => Some((path, !gone_through.contains(path))),
             _ => None,
         });
-        let paths = Vec::from_iter(found.filter(|path| !accepted.contains(path)));
-        let checks = paths.iter().map(|&path| Op::ExpectUnchangedSince { path: path.clone(), since }).collect();
-        Ok(each(files, checks).await?.iter().position(Result::is_err).map(|index| paths[index]))
+        let found = Vec::from_iter(found.filter(|(path, _)| !accepted.contains(path)));
+        let check = |&(path, may_use_time): &(&FsPath, bool)| {
+            let holds_output = self.output.as_ref().is_some_and(|output| output.below(path).is_some());
+            Op::ExpectUnchangedSince { path: path.clone(), since, with_names: may_use_time && !holds_output }
+        };
+        let checked = each(files, found.iter().map(check).collect()).await?;
+        Ok(checked.iter().position(Result::is_err).map(|index| found[index].0))
     }
 }

@@ -12,6 +12,7 @@ use pactfs_types::site::link_destination;
 use pactfs_types::{Error, FsPath, InodeId, PATH_BYTES_MAX, Result, User};
 use smallvec::SmallVec;
 
+use super::trail::TrailStep;
 use super::{FIRST_INODE_INDEX, Transaction};
 use crate::rows::view::ReadView;
 use crate::rows::{DirEntry, Inode};
@@ -153,7 +154,8 @@ impl Transaction {
 
     fn follow<'p>(&mut self, path: &'p FsPath, walk: Resolution) -> Result<Resolved<'p>> {
         self.reads.about(path.as_str());
-        let ancestors: SmallVec<_> = iter::once(InodeId::ROOT).chain(self.writes.trail.along(path)).collect();
+        let ancestors: SmallVec<_> =
+            iter::once(InodeId::ROOT).chain(self.writes.trail.along(path, self.reads.is_looking)).collect();
         let (mut links_followed, mut names_followed) = (0, ancestors.len() - 1);
         let folder = self.read_folder(ancestors[names_followed])?;
         let (link_owners, chosen) = (Vec::new(), Vec::new());
@@ -249,7 +251,8 @@ impl Transaction {
             place.folder = self.read_folder(next)?;
             // When rights are rechecked, each walk is judged by the newest rows too, and those change.
             if links_followed == 0 && !self.rechecks_rights {
-                self.writes.trail.enter(place.ancestors.len() - 1, key, next);
+                let step = TrailStep { name: key, folder: next, is_looked_at: self.reads.is_looking };
+                self.writes.trail.enter(place.ancestors.len() - 1, step);
             }
             if let Some(folders) = &mut place.detour {
                 folders.truncate(place.ancestors.len() - 1);

@@ -129,8 +129,8 @@ impl Transaction {
             Op::DeadEnd { path } => return Ok(self.dead_end(path)?.map_or(Answer::Done, Answer::Path)),
             Op::Find { inode, seen_at } => return self.find(*inode, seen_at).map(Answer::Path),
             Op::ListFolderQuotas => return self.list_folder_quotas().map(Answer::FolderQuotas),
-            Op::ExpectUnchangedSince { path, since } => {
-                return self.expect_unchanged_since(path, *since).map(|()| Answer::Done);
+            Op::ExpectUnchangedSince { path, since, with_names } => {
+                return self.expect_unchanged_since(path, *since, *with_names).map(|()| Answer::Done);
             }
             Op::Totals { path } => return self.totals(path).map(Answer::Totals),
             Op::ListSchedules => return Ok(Answer::Schedules(self.schedules())),

@@ -169,7 +169,7 @@ impl Transaction {
         if !rows.iter().any(|(row, _)| Some(row.folder) == system) {
             rows.retain(|(row, _)| !is_system_folder(row.folder, &row.name));
         }
-        // A walk skips the folders that the one before it went through, which may only have been writing.
+        // A write that fails has looked at its path, whose folders it may have skipped.
         let mut unmarked = FxHashMap::<_, Vec<_>>::default();
         for (index, (row, _)) in rows.iter().enumerate() {
             if let Occupant::Folder(folder) = row.occupant {

@@ -22,13 +22,14 @@ impl Transaction {
         Ok(self.read(xattrs_key(id)).unwrap_or_default())
     }
 
-    pub(super) fn expect_unchanged_since(&mut self, path: &FsPath, since: Position) -> Result<()> {
+    pub(super) fn expect_unchanged_since(&mut self, path: &FsPath, since: Position, with_names: bool) -> Result<()> {
         let place = self.reach(path, Resolution::ToName)?;
         let DirEntry { inode, kind } = place.found()?;
         self.reads.unverifiable = Some("the versions of rows");
         let name = place.name.as_ref().map(|name| DirEntry::key(place.folder_id(), name));
-        // A folder's activity changes with any name in it, and a file's with its bytes, times and links.
-        let activity = (kind != Kind::Dir).then(|| InodeActivity::key(inode));
+        // A folder's activity changes with its times and any name in it, and a file's with its bytes, times and links.
+        let counts = kind != Kind::Dir || with_names || self.snapshot.view().activity(inode).changed <= since;
+        let activity = counts.then(|| InodeActivity::key(inode));
         let mut keys = [Inode::key(inode), xattrs_key(inode)].into_iter().chain(name).chain(activity);
         if keys.any(|key| self.snapshot.view().row(&key).is_some_and(|row| row.written > since)) {
             return Err(Error::invalid(format!("{path} has changed")));

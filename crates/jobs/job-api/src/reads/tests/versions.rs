@@ -77,6 +77,21 @@ async fn a_change_that_is_set_back_still_counts() {
 }
 
 #[tokio::test]
+async fn a_folders_time_counts_unless_a_task_only_went_through_it_and_its_names_have_changed() {
+    for (story, is_stale) in [
+        ("stat e | !touch e", true),
+        ("stat e | !put e/new 7", true),
+        ("stat e; ls e | !put e/new 7 | !rm e/new", true),
+        ("stat e; cat e/a | !touch e", true),
+        ("stat e; ls e | !put e/a 7", false),
+        ("cat e/a | !put e/new 7 | !touch e", false),
+        ("stat e; put e/new 7", false),
+    ] {
+        assert_eq!(staleness(story).await.contains("/e has changed"), is_stale, "{story}");
+    }
+}
+
+#[tokio::test]
 async fn a_job_that_has_changed_what_it_read_cannot_be_told_up_to_date() {
     for story in [
         "cat a; put a 7",
