@@ -132,8 +132,9 @@ impl World {
             }
             Role::User if knobs.has_batch_scripts => Box::new(()),
             Role::Worker => {
-                let (listener, script) = (listen(SHUFFLE_SERVICE)?, commands::script(self, &host));
                 let number = knobs.workers.iter().position(|(worker, _)| *worker == name).expect("it is a worker");
+                let pace = if number + knobs.slow_workers >= knobs.workers.len() { 4 } else { 1 };
+                let (listener, script) = (listen(SHUFFLE_SERVICE)?, commands::script(self, &host, pace));
                 let (roster, slots, near) = (knobs.roster.clone(), knobs.workers[number].1, format!("host{number}"));
                 let config = WorkerConfig::new(name, roster, PathBuf::new(), slots, near, listener.addr());
                 let config = WorkerConfig { memory_bytes: 1 << 30, timeout: knobs.options.timeout, ..config };

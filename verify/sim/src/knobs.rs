@@ -43,6 +43,8 @@ pub struct Knobs {
     pub jobs: Vec<JobPlan>,
     /// With 0, even the smallest shuffles are pushed while their maps run.
     pub push_bytes_min: u64,
+    /// On so many of the last workers, commands take four times as long.
+    pub slow_workers: usize,
     pub has_batch_scripts: bool,
     /// Whether clients read from leased folders, and do nothing else.
     pub has_leases: bool,
@@ -93,6 +95,7 @@ impl Knobs {
             workers: Vec::new(),
             jobs: Vec::new(),
             push_bytes_min: pactfs_scheduler::PUSH_BYTES_MIN,
+            slow_workers: 0,
             has_batch_scripts: false,
             has_leases: false,
             clock_rates: [1000, 1000, 1000, 800, 1250],
@@ -113,6 +116,7 @@ impl Knobs {
         let (workers, slots, jobs) = if is_wide { (40, 1, 1) } else { (dice.within(2..=6), 4, dice.within(2..=6)) };
         self.workers = names("worker", workers as usize).map(|name| (name, dice.within(1..=slots) as u32)).collect();
         self.jobs = (0..jobs as usize).map(|number| JobPlan::draw(dice, number, self.trouble, is_wide)).collect();
+        self.slow_workers = if is_wide { 2 } else { 0 };
         self.push_bytes_min = dice.pick(&[0, 0, 0, self.push_bytes_min]);
     }
 }

@@ -490,8 +490,10 @@ pub enum AttemptProgress {
     Waiting,
     Running {
         asleep: bool,
-        /// Read and written by its processes so far, roughly.
+        /// Read and written by its processes so far, roughly. Those that are still being uploaded count half.
         moved_bytes: u64,
+        #[serde(with = "Since::<8>")]
+        cpu_ms: u64,
     },
     /// Its commands have exited and its slot is free.
     Committing,
@@ -501,6 +503,13 @@ pub enum AttemptProgress {
     /// It runs, but mostly waits for the filesystem, and has lent its slot meanwhile.
     Lending {
         moved_bytes: u64,
+        #[serde(with = "Since::<8>")]
+        cpu_ms: u64,
+    },
+    /// It is `Committing`, and some of its output is still on its way to datanodes. Since format 8.
+    Uploading {
+        moved_bytes: u64,
+        cpu_ms: u64,
     },
 }
 

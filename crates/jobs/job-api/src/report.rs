@@ -399,6 +399,9 @@ pub struct WorkerStatus {
     /// Only the scheduler counts these.
     #[serde(default, with = "Since::<4>")]
     pub busy_counted: Counted,
+    /// If it lags: how long attempts take there, in percent of their time elsewhere. Only the scheduler can tell.
+    #[serde(default, with = "Since::<8>")]
+    pub lagging_percent: Option<u32>,
 }
 
 /// Why a worker that is alive gets little or no work. It is trusted again as soon as it recovers.

@@ -312,6 +312,7 @@ impl Worker {
             sickness: None,
             counted: self.context.devices.offered.clone(),
             busy_counted: Default::default(),
+            lagging_percent: None,
             draining: self.context.draining.initialized(),
         }
     }

@@ -24,6 +24,7 @@ fn one_job(knobs: &mut Knobs, workers: usize, (maps, reduces): (u32, u32), map_m
     let habits = |takes_ms_max| Habits { takes_ms_max, straggles: 0, fails: 0, changes: 0, contends: false };
     knobs.add_jobs(&Dice::new(0));
     (knobs.options.timeout, knobs.push_bytes_min) = (Options::default().timeout, 0);
+    knobs.slow_workers = 0;
     knobs.workers = names("worker", workers).map(|name| (name, 1)).collect();
     knobs.jobs = vec![JobPlan {
         submitted_after: 1000 * SECOND,
@@ -220,5 +221,24 @@ fn starting_sealing_and_publishing_a_job_take_few_round_trips_in_a_row() {
             world.host.sleep(SECOND).await;
         }
         assert!(least[0] < 21.0 && least[1] < 8.0 && least[2] < 15.0, "{least:?}");
+    });
+}
+
+/// The maps show which workers are slow. Their times vary eightfold, so one of the two may pass for quick.
+#[test]
+fn slow_workers_are_spared_reduces_though_the_job_allows_no_duplicates() {
+    let adjust = |knobs: &mut Knobs| {
+        one_job(knobs, 16, (320, 16), 2000).bulk_lines = Some(50);
+        knobs.slow_workers = 2;
+    };
+    play_adjusted(3, adjust, |world| async move {
+        run_and_check(&world).await;
+        let timeline = world.job_client().attempts(&world.knobs.jobs[0].name).await.unwrap();
+        let on_slow_workers = |stage| {
+            let is_slow = |name| world.knobs.workers[14..].iter().any(|&(slow, _)| slow == name);
+            timeline.iter().filter(|attempt| attempt.stage == stage && is_slow(attempt.worker)).count()
+        };
+        assert!(on_slow_workers(Stage::Map) >= 4);
+        assert!(on_slow_workers(Stage::Reduce) < 2);
     });
 }

@@ -17,12 +17,13 @@ const KEYS: u64 = 40;
 /// Past the time after which a map's run is saved, and a reduce has all runs saved.
 const LONG: Duration = Duration::from_secs(32);
 
-pub fn script(world: &Arc<World>, host: &Host) -> Script {
+/// Its commands take `pace` times as long as others'.
+pub fn script(world: &Arc<World>, host: &Host, pace: u32) -> Script {
     let (world, host) = (world.clone(), host.clone());
-    Arc::new(move |input| Box::pin(execute(world.clone(), host.clone(), input)))
+    Arc::new(move |input| Box::pin(execute(world.clone(), host.clone(), pace, input)))
 }
 
-async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<ScriptOutput> {
+async fn execute(world: Arc<World>, host: Host, pace: u32, input: ScriptInput) -> Option<ScriptOutput> {
     let (dice, task) = (&world.dice, (input.stage, input.task));
     let Some(plan) = world.knobs.jobs.iter().find(|plan| plan.name == input.job) else {
         return readers::execute(&world, &host, input).await;
@@ -52,7 +53,7 @@ async fn execute(world: Arc<World>, host: Host, input: ScriptInput) -> Option<Sc
     let takes = match dice.percent(habits.straggles) {
         true if dice.percent(3) => LONG,
         true => dice.millis(1000..=8000),
-        false => dice.millis(habits.takes_ms_max / 8..=habits.takes_ms_max),
+        false => dice.millis(habits.takes_ms_max / 8..=habits.takes_ms_max) * pace,
     };
     let before = takes.mul_f64(dice.pick(&[0.0, 0.5, 1.0]));
     host.sleep(before).await;

@@ -60,6 +60,12 @@ impl Transaction {
         self.owned.driver.blocks.prefetch_ticket();
     }
 
+    /// A gauge of the bytes that it has taken and that are not yet safe on datanodes. It does not keep the transaction alive.
+    pub fn uploading_bytes(&self) -> impl Fn() -> u64 + Send + Sync + use<> {
+        let blocks = Arc::downgrade(&self.owned.driver.blocks);
+        move || blocks.upgrade().map_or(0, |blocks| blocks.uploading_bytes())
+    }
+
     /// Takes its snapshot now, if it has none.
     pub async fn with_snapshot(self) -> Result<Self> {
         self.run_steps(Vec::new()).await.map(|_| self)

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
@@ -73,6 +74,8 @@ struct OwnBlock {
     named: bool,
     need: BlockNeed,
     has_failed: bool,
+    /// How much of it has been on two disks, if it is streamed.
+    safe_bytes: Option<Arc<AtomicU32>>,
     receipts: Vec<Signed<Receipt>>,
     receipts_sent: usize,
     /// That of the stream which it belongs to, if any.
@@ -142,6 +145,18 @@ impl OwnBlocks {
 
     pub fn is_empty(&self) -> bool {
         self.state.lock().blocks.is_empty()
+    }
+
+    /// The bytes that are on their way, and not yet on two disks.
+    pub fn uploading_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let is_uploading = |(index, block): &(u32, &OwnBlock)| {
+            matches!(block.content, BlockContent::Filling { .. }) || state.unsettled.contains(index)
+        };
+        let left = |(_, block): (u32, &OwnBlock)| {
+            u64::from(block.bytes.saturating_sub(block.safe_bytes.as_ref().map_or(0, |safe| safe.load(Relaxed))))
+        };
+        (0..).zip(&state.blocks).filter(is_uploading).map(left).sum()
     }
 
     pub async fn room_for(&self, pending_steps: &[PendingStep]) -> MemoryPermit {
@@ -230,6 +245,7 @@ impl OwnBlocks {
         let (plane, tickets) = (self.plane.clone(), self.tickets.clone());
         let stream = BlockStream::new(plane, tickets, self.id(index), self.layout.block_bytes, copies);
         let (blocks, running) = (self.clone(), self.session_uploads.subscribe());
+        state.blocks[index as usize].safe_bytes = Some(stream.safe_bytes.clone());
         let upload = self.plane.cluster.host.spawn(async move {
             let _held = running;
             if let Err(error) = stream.run(stretches, |last, room| blocks.conclude(index, last, room)).await {
@@ -538,6 +554,7 @@ impl State {
             named: false,
             need: BlockNeed::Required,
             has_failed: false,
+            safe_bytes: None,
             receipts: Vec::new(),
             receipts_sent: 0,
             window: None,

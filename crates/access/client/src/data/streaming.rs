@@ -38,13 +38,13 @@ pub struct BlockStream {
     block: Arc<UnfinishedBlock>,
     uploads_running: AtomicUsize,
     /// So much of the block has been on two disks.
-    safe_bytes: AtomicU32,
+    pub safe_bytes: Arc<AtomicU32>,
 }
 
 impl BlockStream {
     pub fn new(plane: Arc<DataPlane>, tickets: Arc<Tickets>, id: BlockId, bytes_max: u32, copies: u8) -> Self {
         let block = UnfinishedBlock::new(plane.cluster.clone(), id, bytes_max);
-        Self { plane, tickets, id, copies, block, uploads_running: 0.into(), safe_bytes: 0.into() }
+        Self { plane, tickets, id, copies, block, uploads_running: 0.into(), safe_bytes: Arc::default() }
     }
 
     /// Uploads the stretches as they come. `conclude` is to run the upload of the last one, and to drop its share of the

@@ -79,6 +79,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
     let (workers, jobs) = scheduling.map_or_else(Default::default, |it| (it.workers, it.jobs.len()));
     let (slots, busy_slots) = workers.iter().fold((0, 0), |(all, busy), it| (all + it.slots, busy + it.busy_slots));
     let draining = Vec::from_iter(workers.iter().filter(|it| it.draining).map(|it| it.name.to_string()));
+    let lagging = BTreeMap::from_iter(workers.iter().filter_map(|it| Some((it.name.to_string(), it.lagging_percent?))));
     let sick = BTreeMap::from_iter(workers.iter().filter_map(|it| Some((it.name.to_string(), it.sickness?))));
     status.advice.extend(sick.iter().map(|(name, sickness)| match sickness {
         WorkerSickness::Slow => {
@@ -113,7 +114,7 @@ async fn status(context: &Context, client: &Client) -> Result<()> {
         "blocks_one_loss_from_lost": status.blocks_one_loss_from_lost,
         "coded_blocks": status.coded_blocks,
         "blocks_awaiting_coding": status.blocks_awaiting_coding,
-        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick, "draining": draining},
+        "workers": {"live": workers.len(), "slots": slots, "busy_slots": busy_slots, "sick": sick, "lagging": lagging, "draining": draining},
         "jobs": jobs,
         "reign": status.reign,
         "position": status.position,

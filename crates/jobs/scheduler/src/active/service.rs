@@ -165,6 +165,7 @@ impl Active {
                     draining: worker.is_leaving(),
                     counted: worker.counted.clone(),
                     busy_counted: worker.held_counted.clone(),
+                    lagging_percent: worker.speed.lags().then(|| (worker.speed.pace() * 100.0) as u32),
                 })
                 .collect(),
             scripts: board.scripts.table.counts,

@@ -10,7 +10,7 @@ use pactfs_job_api::{AttemptOutcome, AttemptReport, kept_logs};
 use pactfs_types::NodeName;
 
 use super::Board;
-use super::live::{AttemptFate, Live};
+use super::live::{AttemptFate, Live, ReportedWork};
 
 impl Board {
     pub fn running_attempts(&self, job: JobId) -> impl Iterator<Item = (AttemptId, AttemptReport)> {
@@ -23,7 +23,7 @@ impl Board {
     }
 
     pub(super) fn open(&mut self, attempt: Attempt, name: NodeName) {
-        let now = self.now.instant;
+        let (now, is_on_slow_worker) = (self.now.instant, self.fleet.workers[&name].lags());
         let (now_ms, job) = (self.now.wall_ms, self.job(attempt.job));
         let queued = if attempt.duplicate { Duration::ZERO } else { job.time_queued(attempt.task, now) };
         job.stop_waiting(attempt.task);
@@ -31,6 +31,7 @@ impl Board {
         job.task(attempt.task).live.push(attempt.id);
         job.note_start(now_ms);
         job.live_attempts += 1;
+        job.live_on_slow_workers += u32::from(is_on_slow_worker);
         job.live_duplicates += u32::from(attempt.duplicate);
         job.crew.members.insert(name);
         let counted = job.job.spec.counted(attempt.task.stage).clone();
@@ -43,7 +44,10 @@ impl Board {
             assigned: now,
             queued,
             started: false,
-            moved_bytes: 0,
+            work: ReportedWork::default(),
+            is_on_slow_worker,
+            is_sampled: false,
+            held_up_before: self.held_up,
             crowds_coordinator: false,
             asleep_since: None,
             needs_slot: true,
@@ -128,6 +132,7 @@ impl Board {
         let job = self.job(live.attempt.job);
         job.task(live.attempt.task).live.retain(|other| *other != id);
         job.live_attempts -= 1;
+        job.live_on_slow_workers -= u32::from(live.is_on_slow_worker);
         job.live_duplicates -= u32::from(live.attempt.duplicate);
         live
     }

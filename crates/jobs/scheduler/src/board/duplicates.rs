@@ -11,12 +11,13 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::live::Live;
 use super::placing::AttemptRole;
-use crate::policy::stragglers::StragglerCandidate;
 use crate::progress::JobPhase;
 use crate::progress::queue::Next;
 
 /// More attempts than this are searched less often, so that the search costs the same on a cluster of any size.
 const ATTEMPTS_PER_TICK: usize = 4096;
+/// A duplicate goes to the quickest of this many free workers.
+const WORKERS_COMPARED_MAX: usize = 64;
 
 impl Board {
     pub(super) fn duplicate_stragglers(&mut self) {
@@ -26,15 +27,16 @@ impl Board {
         }
         self.ticks_since_review = 0;
         let slots_to_spare = self.has_slots_to_spare();
-        let mut overdue = Vec::from_iter(self.live.values().filter(|live| self.is_overdue(live, slots_to_spare)));
+        let overdue = self.live.values().filter_map(|live| Some((self.overdue(live, slots_to_spare)?, live)));
+        let mut overdue = Vec::from_iter(overdue);
         // If much of the cluster is late, or waits for the coordinator, more attempts would only add to the cause.
-        let busy = overdue.iter().filter(|live| live.asleep_since.is_none()).count();
+        let busy = overdue.iter().filter(|(_, live)| live.asleep_since.is_none()).count();
         if self.congestion.is_congested() || (busy > 3 && busy > self.fleet.total().cores as usize / 2) {
-            overdue.retain(|live| live.asleep_since.is_some());
+            overdue.retain(|(_, live)| live.asleep_since.is_some());
         }
-        let mut overdue = Vec::from_iter(overdue.iter().map(|live| (live.since, live.attempt.job, live.attempt.task)));
-        overdue.sort_unstable();
-        for (_, id, task) in overdue {
+        overdue
+            .sort_unstable_by(|(a, first), (b, second)| b.total_cmp(a).then(first.attempt.id.cmp(&second.attempt.id)));
+        for (id, task) in Vec::from_iter(overdue.iter().map(|(_, live)| (live.attempt.job, live.attempt.task))) {
             if let Some((worker, spare)) = self.place_duplicate(id, task) {
                 self.assign(id, task, worker, AttemptRole { duplicate: true, spare });
                 self.update_indexes();
@@ -48,26 +50,21 @@ impl Board {
         roomiest.is_some_and(|vacancy| vacancy.holds(Resources::ONE_CORE))
     }
 
-    fn is_overdue(&self, live: &Live, slots_to_spare: bool) -> bool {
-        let (now, job, task) = (self.now.instant, &self.jobs[&live.attempt.job], live.attempt.task);
-        if !job.job.spec.duplicates || live.doubted || job.phase != JobPhase::Running(task.stage) || !job.may_have(task)
-        {
-            return false;
+    /// Whether it is to get a duplicate, and if so how many more seconds it is expected to take.
+    fn overdue(&self, live: &Live, slots_to_spare: bool) -> Option<f64> {
+        if live.doubted || !(slots_to_spare || live.asleep_since.is_some()) {
+            return None;
+        }
+        let (job, task) = (&self.jobs[&live.attempt.job], live.attempt.task);
+        if !job.job.spec.duplicates || job.phase != JobPhase::Running(task.stage) || !job.may_have(task) {
+            return None;
         }
         // It will most likely be late, and to wait for the proof would hold up its job for three times a task's length.
         if slots_to_spare && self.fleet.workers[&live.worker].is_slow() {
-            return true;
+            return Some(f64::INFINITY);
         }
-        let asleep_for = live.asleep_since.map(|since| now - since);
-        let workers_pace = if slots_to_spare { self.fleet.workers[&live.worker].health.pace(now) } else { 1.0 };
-        let candidate = StragglerCandidate {
-            elapsed: now - live.since,
-            asleep_for,
-            size: job.size(task, live.moved_bytes),
-            workers_pace,
-        };
         let (tasks_done, tasks) = job.tasks_done_of(task.stage);
-        job.pace(task.stage).is_overdue(&candidate, tasks_done, tasks, self.slowdown.factor(), slots_to_spare)
+        job.pace(task.stage).overdue(&self.candidate(live), tasks_done, tasks, self.slowdown.factor(), slots_to_spare)
     }
 
     /// The worker, and whether the duplicate is to run beyond its slots.
@@ -81,7 +78,7 @@ impl Board {
             || task.history.may_kill_workers()
             || task.history.final_verdict(job.job.spec.max_attempts).is_some()
             || !job.can_afford_conflicts()
-            || !rivals().all(|rival| !rival.told_to_stop && self.is_overdue(rival, self.has_slots_to_spare()))
+            || !rivals().all(|rival| !rival.told_to_stop && self.overdue(rival, self.has_slots_to_spare()).is_some())
         {
             return None;
         }
@@ -93,10 +90,14 @@ impl Board {
         let is_rivals = |name: NodeName| rivals().any(|rival| rival.worker == name);
         let in_free_slot = |beside_rival: bool| {
             let holds = |name: &NodeName| self.vacancies.of(*name).is_some_and(|vacancy| vacancy.holds(needs));
-            let mut free =
-                self.vacancies.admitting(needs).take_while(|name| !has_first_attempts_waiting && holds(name));
-            let is_well = |name: NodeName| !self.fleet.workers[&name].health.lags(self.now.instant);
-            free.find(|&name| is_rivals(name) == beside_rival && is_well(name) && eligibility.allows(name))
+            let suits = |&name: &NodeName| {
+                is_rivals(name) == beside_rival && !self.fleet.workers[&name].lags() && eligibility.allows(name)
+            };
+            let pace = |name: &NodeName| self.fleet.workers[name].speed.pace();
+            let quicker = |a: &NodeName, b: &NodeName| pace(a).total_cmp(&pace(b));
+            let near = job.places(task_id).iter().flat_map(|place| self.fleet.at(place)).filter(holds).filter(suits);
+            let any = self.vacancies.admitting(needs).take_while(holds).filter(suits).take(WORKERS_COMPARED_MAX);
+            (!has_first_attempts_waiting).then(|| near.min_by(quicker).or_else(|| any.min_by(quicker)))?
         };
         if let Some(worker) = in_free_slot(false) {
             return Some((worker, false));

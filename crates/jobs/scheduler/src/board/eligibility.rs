@@ -25,6 +25,8 @@ pub(super) struct Eligibility<'a> {
     pub may_borrow: bool,
     /// It is not to start on a worker whose attempts take this many times as long as elsewhere.
     pub pace_max: f64,
+    /// Unless that worker is idle and due for a trial.
+    pub may_be_trial: bool,
     board: &'a Board,
     job: &'a JobProgress,
     /// Unless nothing has happened to it yet.
@@ -57,6 +59,7 @@ impl Board {
             is_within_cap,
             may_borrow: needs.cores == 1 && job.pace(next.stage()).is_brief(),
             pace_max: f64::INFINITY,
+            may_be_trial: false,
             board: self,
             job,
             task,
@@ -120,12 +123,20 @@ impl Board {
 impl Eligibility<'_> {
     /// Whether it may start there now, given the cores and the memory.
     pub fn allows(&self, name: NodeName) -> bool {
-        let Board { vacancies, fleet, now, .. } = self.board;
+        let vacancies = &self.board.vacancies;
         self.is_within_cap
             && vacancies.has_free(name, self.counted)
             && (self.may_borrow || !vacancies.of(name).is_some_and(|vacancy| vacancy.is_lent))
             && self.tolerates(name)
-            && (self.pace_max.is_infinite() || fleet.workers[&name].health.pace(now.instant) < self.pace_max)
+            && self.is_quick_enough(name)
+    }
+
+    pub fn is_quick_enough(&self, name: NodeName) -> bool {
+        let worker = &self.board.fleet.workers[&name];
+        worker.speed.pace() < self.pace_max
+            || (self.may_be_trial
+                && worker.attempts.is_empty()
+                && worker.speed.is_due_for_trial(self.board.now.instant))
     }
 
     /// Whether nothing that has happened keeps it from that worker.

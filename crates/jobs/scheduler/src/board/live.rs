@@ -9,6 +9,11 @@ use pactfs_job_api::protocol::{Attempt, AttemptVerdict};
 use pactfs_job_api::{AttemptOutcome, AttemptReport, Counted, Interruption, Resources, Rival};
 use pactfs_types::NodeName;
 
+/// A worker returns an attempt that has waited this long for a slot. So a longer wait before its start was for its input.
+const SLOT_WAIT_MAX: Duration = Duration::from_millis(400);
+/// Workers measure at growing intervals and round down, so an attempt may have done this many times what was last reported.
+const UNREPORTED_GROWTH_MAX: f64 = 1.4;
+
 pub(super) struct Live {
     pub attempt: Attempt,
     pub worker: NodeName,
@@ -19,7 +24,13 @@ pub(super) struct Live {
     /// How long its task had waited by then.
     pub queued: Duration,
     pub started: bool,
-    pub moved_bytes: u64,
+    pub work: ReportedWork,
+    /// Whether its worker lagged when it was assigned.
+    pub is_on_slow_worker: bool,
+    /// Whether it has been counted in its worker's speed.
+    pub is_sampled: bool,
+    /// For how long the cluster had been held up, in all, when it was assigned.
+    pub held_up_before: Duration,
     /// It is committing, and was so short that others like it could outrun the coordinator.
     pub crowds_coordinator: bool,
     pub asleep_since: Option<Instant>,
@@ -40,7 +51,29 @@ pub(super) struct Live {
     pub waiting_for: Option<String>,
 }
 
+/// What an attempt's processes had done when its worker last told of more.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReportedWork {
+    pub moved_bytes: u64,
+    pub cpu_ms: u64,
+    /// Since it got its slot.
+    pub after: Duration,
+}
+
 impl Live {
+    /// How long it waited for its first input, which for a reduce may be most of its time.
+    pub fn fetching(&self) -> Duration {
+        (self.since - self.assigned).saturating_sub(SLOT_WAIT_MAX)
+    }
+
+    /// The bytes and the milliseconds of CPU that it has probably used.
+    pub fn work_by(&self, now: Instant) -> (u64, u64) {
+        let ReportedWork { moved_bytes, cpu_ms, after } = self.work;
+        let growth = (now - self.since).div_duration_f64(after).min(UNREPORTED_GROWTH_MAX);
+        let growth = if self.asleep_since.is_some() { 1.0 } else { growth };
+        ((moved_bytes as f64 * growth) as u64, (cpu_ms as f64 * growth) as u64)
+    }
+
     /// What it takes of its worker. A sleeper's duplicate uses the cores that the sleeper does not.
     pub fn footprint(&self) -> Resources {
         let Attempt { allowance, duplicate, spare, .. } = self.attempt;

@@ -20,6 +20,7 @@
 //! | `queue_door`, with `queue_passes` | who may put work in a queue, and when one may be removed |
 //! | `spare_slots`, `duplicates` | attempts beyond a worker's slots, and beside a slow one |
 //! | `updates` | what workers report of their attempts |
+//! | `lateness` | what attempts' times show of stages and workers |
 //! | `script_placing`, with `script_state` | which batch script goes to which worker |
 //! | `script_presence` | the runs of scripts that workers hold, or have lost |
 //! | `script_batches` | what is to be committed about scripts, and what follows from that |
@@ -35,6 +36,7 @@ mod demand;
 mod draining;
 mod duplicates;
 mod eligibility;
+mod lateness;
 mod live;
 mod log_tails;
 mod placing;
@@ -70,7 +72,7 @@ use self::live::{AttemptFate, Live};
 use self::queue_passes::QueueDoor;
 use self::reservations::WorkerReservations;
 use self::script_state::Scripts;
-use crate::clock::Now;
+use crate::clock::{Now, TICK};
 use crate::fleet::grace::Grace;
 use crate::fleet::vacancies::Vacancies;
 use crate::fleet::{EnrolledWorker, Fleet};
@@ -79,7 +81,7 @@ use crate::policy::shares::{Claimant, Shares};
 use crate::policy::stragglers::Slowdown;
 use crate::progress::{DeferredAction, JobProgress};
 
-/// Preempting, and saying why each job waits, look at everything, and so are not done on every tick.
+/// Judging workers' speeds, preempting, and saying why each job waits, look at everything, and so are not done on every tick.
 const REVIEW_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Board {
@@ -117,6 +119,8 @@ pub(crate) struct Board {
     /// Those of all workers, at the last tick.
     cores_at_tick: u32,
     slowdown: Slowdown,
+    /// For how long, in all, the filesystem has been stalled or over a third of the workers have been late.
+    held_up: Duration,
     /// Each is also in its worker's `attempts` and its task's `live` or `doubted`.
     live: FxHashMap<AttemptId, Live>,
     /// Attempts whose worker spoke again, each with the time at which its stand-ins are to be called off.
@@ -154,6 +158,7 @@ impl Board {
             congestion: Congestion::default(),
             cores_at_tick: 0,
             slowdown: Slowdown::default(),
+            held_up: Duration::ZERO,
             live: FxHashMap::default(),
             reprieved: VecDeque::new(),
             backups: FxHashMap::default(),
@@ -170,7 +175,7 @@ impl Board {
         (result, std::mem::take(&mut self.actions))
     }
 
-    /// Call this every [`TICK`](crate::clock::TICK). While the filesystem is not `flowing`, slow attempts are waiting for it, and a
+    /// Call this every [`TICK`]. While the filesystem is not `flowing`, slow attempts are waiting for it, and a
     /// duplicate would only wait beside them.
     pub fn tick(&mut self, flowing: bool) {
         self.fleet.tick(self.now.instant);
@@ -194,6 +199,7 @@ impl Board {
         self.review_waits();
         if self.now.instant >= self.next_review {
             self.next_review = self.now.instant + REVIEW_GAP;
+            self.review_speeds();
             self.explain_waits();
             self.preempt();
         }
@@ -201,6 +207,8 @@ impl Board {
         self.fill_room();
         if flowing {
             self.duplicate_stragglers();
+        } else {
+            self.held_up += TICK;
         }
     }
 

@@ -13,7 +13,7 @@ use pactfs_types::NodeName;
 use super::Board;
 use super::bid::Bid;
 use super::eligibility::Eligibility;
-use crate::fleet::health::{FAR_LAGGING_PACE_MIN, LAGGING_PACE_MIN};
+use crate::fleet::speed::LAGGING_PACE_MIN;
 use crate::policy::crew::CrewFit;
 use crate::policy::shares::{Claimant, SlotClaim, Urgency};
 use crate::progress::JobProgress;
@@ -21,8 +21,6 @@ use crate::progress::queue::Next;
 
 /// How many jobs are asked whether they can use a worker in their crew, before a needier one recruits it.
 const LOOK_AHEAD_MAX: usize = 64;
-/// Once a job runs this many times as many tasks as it has waiting, those start on no worker that lags far.
-const LAST_TASKS_SHARE: u32 = 10;
 
 /// Why an attempt is made, and whether it gets one of its worker's slots.
 #[derive(Clone, Copy, Default)]
@@ -79,6 +77,7 @@ impl Board {
         while let Some(id) = self.changed_jobs.pop() {
             if let Some(job) = self.jobs.get_mut(&id) {
                 job.note_time(self.now.instant);
+                self.shares.set_leading(id.into(), job.has_stage_to_follow());
                 self.reconsider |= self.shares.set_want(id, self.want_of_job(id));
             }
         }
@@ -127,15 +126,14 @@ impl Board {
         let job = &self.jobs[&id];
         job.next_tasks(self.now.instant).filter(|&next| !self.reservations.cover(job, next)).find_map(|next| {
             let mut eligibility = Some(self.eligibility(job, next)).filter(|it| it.is_within_cap)?;
-            // A worker that lags is the last choice. A stage's last tasks rather wait for one of its many others to end.
-            let is_last = matches!(next, Next::Fresh(_)) && job.waiting_count() * LAST_TASKS_SHARE <= job.live_attempts;
-            let bid = [LAGGING_PACE_MIN, if is_last { FAR_LAGGING_PACE_MIN } else { f64::INFINITY }]
-                .into_iter()
-                .find_map(|pace| {
-                    eligibility.pace_max = pace;
-                    self.bid_to_start(job, next, &eligibility)
-                });
-            bid.or_else(|| self.bid_to_reserve(job, next, &eligibility))
+            eligibility.pace_max = LAGGING_PACE_MIN;
+            self.bid_to_start(job, next, &eligibility).or_else(|| {
+                // A retry may have no choice of worker.
+                eligibility.pace_max = if matches!(next, Next::Fresh(_)) { job.pace_max() } else { f64::INFINITY };
+                // A reduce's input may have been pushed to another worker.
+                eligibility.may_be_trial = job.job.spec.duplicates && next.stage() == Stage::Map;
+                self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))
+            })
         })
     }
 

@@ -51,7 +51,7 @@ impl Board {
         if let Some(former) = self.fleet.workers.remove(&name) {
             (worker.held, worker.committing, worker.health) = (former.held, former.committing, former.health);
             (worker.held_counted, worker.victims) = (former.held_counted, former.victims);
-            worker.lent_slots = former.lent_slots;
+            (worker.lent_slots, worker.speed) = (former.lent_slots, former.speed);
             worker.attempts = former.attempts;
             let listed = enrol.held.iter().map(|update| update.attempt.id);
             worker.outbox.heard_ends = listed.filter(|id| former.outbox.heard_ends.contains(id)).collect();

@@ -9,7 +9,8 @@ use pactfs_job_api::win::Win;
 use pactfs_records::Partition;
 
 use super::Board;
-use crate::policy::pushing;
+use crate::fleet::EnrolledWorker;
+use crate::policy::{pushing, slow_workers};
 use crate::progress::{JobPhase, JobProgress};
 
 /// The most bytes of plans that are sent in one tick, so that they do not hold up orders.
@@ -36,15 +37,18 @@ impl Board {
         self.jobs.values_mut().filter(is_due).map(take).collect()
     }
 
-    /// The homes are the workers of the job's crew, which know the job already, but for those that lag far.
+    /// The homes are the workers of the job's crew, which know the job already. One that lags gets fewer reduces, or none.
     pub fn begin_pushing(&mut self, guessed_for: &Job, partitions: Arc<[Partition]>) {
-        let now = self.now.instant;
         let is_same = |job: &&mut JobProgress| job.job.generation == guessed_for.generation && is_mapping(job);
         let Some(job) = self.jobs.get_mut(&guessed_for.id).filter(is_same) else { return };
         let (needs, counted) = (job.job.spec.needs(Stage::Reduce), job.job.spec.counted(Stage::Reduce));
-        let able = self.fleet.working().filter(|it| it.could_run(needs, counted) && !it.health.lags_far(now));
-        let crew = able.filter(|worker| job.crew.members.contains(&worker.name()));
-        let homes = Vec::from_iter(crew.map(|it| (it.name(), it.addr.clone(), it.capacity.cores / needs.cores)));
+        let able = self.fleet.working().filter(|it| it.could_run(needs, counted) && it.health.sickness.is_none());
+        let crew = Vec::from_iter(able.filter(|worker| job.crew.members.contains(&worker.name())));
+        let slots = |worker: &EnrolledWorker| f64::from(worker.capacity.cores / needs.cores);
+        let waves =
+            partitions.len() as f64 / crew.iter().filter(|it| !it.lags()).map(|it| slots(it)).sum::<f64>().max(1.0);
+        let weight = |worker: &EnrolledWorker| slots(worker) * slow_workers::share(worker.speed.pace(), waves);
+        let homes = Vec::from_iter(crew.into_iter().map(|it| (it.name(), it.addr.clone(), weight(it))));
         job.pushing.plan = Some(Arc::new(pushing::plan(partitions, &homes, self.push_bytes_min)));
         self.send_push_plans();
     }

@@ -44,6 +44,7 @@ impl Board {
             self.reservations.on(name).is_none()
                 && worker.could_run(needs, counted)
                 && eligibility.tolerates(name)
+                && eligibility.is_quick_enough(name)
                 && (!is_like_its_peers
                     || own().next().is_none()
                     || (self.shares.has_many_priorities() && claims_the_rest()))

@@ -1,5 +1,7 @@
 //! Placing scripts: a line bids for room as a job does, and its runs count in the same loads and shares.
 
+use std::cell::LazyCell;
+
 use pactfs_job_api::Resources;
 use pactfs_job_api::Wait;
 use pactfs_job_api::scripts::{PendingReason, ScriptEnding, ScriptId, ScriptState, ScriptStatus};
@@ -10,6 +12,7 @@ use super::bid::Bid;
 use super::script_state::PlacedRun;
 use crate::fleet::EnrolledWorker;
 use crate::policy::shares::{Claimant, Urgency};
+use crate::policy::slow_workers;
 use crate::scripts::lines::{LineId, obstacle};
 
 /// After this many losses a script keeps off the worker of the last, if it has a choice.
@@ -64,9 +67,14 @@ impl Board {
         let (script, needs) = self.head(line).filter(|&(_, needs)| self.shares.is_within_cap(line, needs))?;
         let (counted, suits) = (&self.scripts.lines.all[&line].shape.counted, self.suits_line(line)?);
         let has_room = |&name: &NodeName| self.vacancies.of(name).is_some_and(|it| it.holds(needs)) && suits(name);
-        if let Some(worker) = self.vacancies.admitting_with(needs, counted).find(has_room) {
+        let pace_max = LazyCell::new(|| self.pace_max_of_script(line, script));
+        let speed = |name: &NodeName| &self.fleet.workers[name].speed;
+        let is_quick_enough = |name: &NodeName| !speed(name).lags() || speed(name).pace() < *pace_max;
+        let free = || self.vacancies.admitting_with(needs, counted).filter(has_room);
+        if let Some(worker) = free().find(|name| !speed(name).lags()).or_else(|| free().find(is_quick_enough)) {
             return Some(Bid::StartScript { line, script, worker });
         }
+        let suits = |name| suits(name) && is_quick_enough(&name);
         // Quick tasks are sent ahead to wait for a worker's next slot, which would therefore never be seen free.
         let is_overtaken = || self.vacancies.admitting_with(needs, counted).any(&suits);
         if !(Self::is_wide(needs, counted) || is_overtaken()) || self.shares.claims().nth(1).is_none() {
@@ -75,6 +83,15 @@ impl Board {
         let worker =
             self.vacancies.closest(needs, counted, |name| self.reservations.on(name).is_none() && suits(name))?;
         Some(Bid::Reserve { claimant: line.into(), next: None, worker, needs })
+    }
+
+    /// The pace from which a worker is not to get it. Only the tasks of an array can be taken to be alike.
+    fn pace_max_of_script(&self, line: LineId, id: ScriptId) -> f64 {
+        let array_of = |id| self.scripts.table.script(id).submission;
+        let is_quick = |run: &PlacedRun| self.fleet.workers.get(&run.worker).is_some_and(|worker| !worker.lags());
+        let of_line = self.scripts.placed.iter().filter(|(_, run)| run.line == line && run.has_room);
+        let peers = of_line.filter(|&(&peer, run)| array_of(peer) == array_of(id) && is_quick(run));
+        slow_workers::pace_max(self.waiting_count(line.into()), peers.count() as u32)
     }
 
     /// Keeps `shares` in step with the lines. One lasts for as long as it has a script ready, or holds anything.

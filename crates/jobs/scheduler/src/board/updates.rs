@@ -11,7 +11,7 @@ use pactfs_job_api::{AttemptOutcome, Interruption, Rival, Stage};
 use pactfs_types::NodeName;
 
 use super::Board;
-use super::live::AttemptFate;
+use super::live::{AttemptFate, ReportedWork};
 use crate::progress::doubt::line_of;
 use crate::progress::{JobPhase, JobProgress};
 
@@ -91,16 +91,19 @@ impl Board {
         }
         match progress {
             AttemptProgress::Waiting => {}
-            AttemptProgress::Running { moved_bytes, .. } | AttemptProgress::Lending { moved_bytes } => {
+            AttemptProgress::Running { moved_bytes, cpu_ms, .. } | AttemptProgress::Lending { moved_bytes, cpu_ms } => {
                 let asleep = matches!(progress, AttemptProgress::Running { asleep: true, .. });
-                live.moved_bytes = moved_bytes;
                 if !std::mem::replace(&mut live.started, true) {
                     live.since = now;
                 }
+                live.work = ReportedWork { moved_bytes, cpu_ms, after: now - live.since };
                 live.asleep_since = asleep.then(|| live.asleep_since.unwrap_or(now));
                 self.set_lending(id, matches!(progress, AttemptProgress::Lending { .. }));
             }
-            AttemptProgress::Committing => {
+            AttemptProgress::Committing | AttemptProgress::Uploading { .. } => {
+                if let AttemptProgress::Uploading { moved_bytes, cpu_ms } = progress {
+                    live.work = ReportedWork { moved_bytes, cpu_ms, after: now - live.since };
+                }
                 live.asleep_since = None;
                 if now - live.since < SHORT_TASK_MAX && !std::mem::replace(&mut live.crowds_coordinator, true) {
                     self.congestion.note_committing();
@@ -173,47 +176,6 @@ impl Board {
         }
         let now = self.now.instant;
         self.job(job).deduce_winner(task, now);
-    }
-
-    /// Notes what an ending says of the attempt's worker, of its stage's pace, and of the whole cluster's.
-    fn learn_from(&mut self, id: AttemptId, Ending { verdict, duration, usage, .. }: &Ending) {
-        let (now, workers, live) = (self.now.instant, self.fleet.workers.len(), &self.live[&id]);
-        let (task, name) = (live.attempt.task, live.worker);
-        let job = self.jobs.get_mut(&live.attempt.job).expect("a job outlasts its attempts");
-        let health = &mut self.fleet.workers.get_mut(&name).expect("a worker outlasts its attempts").health;
-        let size = job.size(task, usage.moved_bytes.max(live.moved_bytes));
-        let lateness = job.pace(task.stage).lateness(*duration, size);
-        let is_slow = lateness.and_then(|lateness| self.slowdown.accuses(lateness, *duration));
-        match verdict {
-            AttemptVerdict::Committed(_) | AttemptVerdict::Recomputed(_) => {
-                self.congestion.note_commit();
-                job.exclusions.note_commit(name);
-                job.last_commit = Some(now);
-                health.note_commit();
-                is_slow.into_iter().for_each(|is_slow| health.note_time(*duration, is_slow, now));
-                if let Some(lateness) = lateness.filter(|_| is_slow.is_some()) {
-                    health.note_lateness(lateness / self.slowdown.factor(), now);
-                }
-                if health.sickness.is_none() {
-                    job.note_pace(task, *duration, usage.moved_bytes);
-                }
-                // One worker's many late attempts must not pass for everybody's.
-                if let Some(lateness) = lateness.filter(|_| !health.has_slow_streak()) {
-                    self.slowdown.note(lateness);
-                }
-            }
-            AttemptVerdict::Beaten(_) | AttemptVerdict::Stopped
-                if is_slow == Some(true) && live.asleep_since.is_none() =>
-            {
-                health.note_time(*duration, true, now);
-            }
-            AttemptVerdict::Failed(_) => job.exclusions.note_failure(name, workers, now),
-            AttemptVerdict::CutShort(_) | AttemptVerdict::Interrupted(_) => {
-                job.exclusions.note_trouble(name, now);
-                health.note_trouble(&job.job.user.name, now);
-            }
-            _ => {}
-        }
     }
 
     fn note_exit(&mut self, id: AttemptId) {

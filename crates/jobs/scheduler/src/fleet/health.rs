@@ -22,11 +22,6 @@ const DISK_WAIT_NOTABLE: Duration = Duration::from_millis(300);
 /// so until nothing is left, since tasks vary, and one at a time may be quick where many are not.
 const SLOW_STREAK_SICK: u32 = 5;
 const SLOW_STREAK_NOTABLE: u32 = 2;
-/// With these, one odd task cannot make a worker seem twice as slow as the others.
-const LAG_WEIGHT: f64 = 0.25;
-const LATENESS_COUNTED_MAX: f64 = 4.0;
-pub(crate) const LAGGING_PACE_MIN: f64 = 1.5;
-pub(crate) const FAR_LAGGING_PACE_MIN: f64 = 2.0;
 
 /// Exponential back-off for a worker, during which it gets no tasks. Each rest doubles the next, and each commit halves
 /// it.
@@ -49,8 +44,6 @@ pub(crate) struct WorkerHealth {
     troubled_user: Option<Arc<str>>,
     slow_streak: u32,
     slow_until: Instant,
-    /// A moving average of how much longer than expected its attempts have taken, as a fraction of that. With when it was last updated.
-    lag: (f64, Instant),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,27 +102,6 @@ impl WorkerHealth {
         } else {
             self.slow_streak /= 2;
         }
-    }
-
-    /// An attempt has taken this many times as long as was expected of it.
-    pub fn note_lateness(&mut self, lateness: f64, now: Instant) {
-        let lag = self.pace(now) - 1.0;
-        self.lag = (lag + (lateness.min(LATENESS_COUNTED_MAX) - 1.0 - lag) * LAG_WEIGHT, now);
-    }
-
-    /// How many times as long as elsewhere an attempt is expected to take there.
-    pub fn pace(&self, now: Instant) -> f64 {
-        if now < self.lag.1 + MEMORY { 1.0 + self.lag.0 } else { 1.0 }
-    }
-
-    /// Whether it is so much slower than the others that a task had better run elsewhere.
-    pub fn lags(&self, now: Instant) -> bool {
-        self.sickness.is_some() || self.pace(now) >= LAGGING_PACE_MIN
-    }
-
-    /// Whether a task had better wait for a whole other task to end elsewhere, than start there now.
-    pub fn lags_far(&self, now: Instant) -> bool {
-        self.sickness.is_some() || self.pace(now) >= FAR_LAGGING_PACE_MIN
     }
 
     pub fn has_slow_streak(&self) -> bool {

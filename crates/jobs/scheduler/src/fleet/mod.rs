@@ -5,12 +5,14 @@
 //! | `vacancies` | an index of the workers that have room |
 //! | `outbox` | what a worker has yet to be sent |
 //! | `liveness`, `health` | workers that are silent, and those that are alive but sick |
+//! | `speed` | how quick each is |
 //! | `grace` | waiting for workers to enrol after a takeover |
 
 pub(crate) mod grace;
 pub(crate) mod health;
 mod liveness;
 mod outbox;
+pub(crate) mod speed;
 pub(crate) mod vacancies;
 
 use std::collections::hash_map::Entry;
@@ -29,6 +31,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::health::{SymptomCounts, WorkerHealth};
 use self::liveness::{Liveness, SilenceLimits};
 use self::outbox::Outbox;
+use self::speed::Speed;
 use self::vacancies::Vacancy;
 
 /// What is left of `EnrolledWorker::recent_exits` after a tick.
@@ -71,6 +74,7 @@ pub(crate) struct EnrolledWorker {
     pub unreconciled_scripts: Vec<ScriptUpdate>,
     pub liveness: Liveness,
     pub health: WorkerHealth,
+    pub speed: Speed,
     /// Set while the worker is suspect. It lists those of its runs that jobs are doing without.
     pub suspicion: Option<HeldRuns>,
     /// It has said that it wants to stop.
@@ -216,6 +220,7 @@ impl EnrolledWorker {
             unreconciled_scripts: enrol.scripts.clone().unwrap_or_default(),
             liveness: Liveness::default(),
             health: WorkerHealth::default(),
+            speed: Speed::new(enrol.capacity.cores),
             suspicion: None,
             is_stopping: false,
             is_drained: false,
@@ -315,6 +320,11 @@ impl EnrolledWorker {
     /// A worker of one slot can still hold a sleeper and both of its duplicates.
     fn is_crammed(&self) -> bool {
         self.attempts.len() - self.committing >= 3 * self.capacity.cores as usize
+    }
+
+    /// Whether it is so much slower than the others that a task had better run elsewhere.
+    pub fn lags(&self) -> bool {
+        self.health.sickness.is_some() || self.speed.lags()
     }
 
     pub fn is_slow(&self) -> bool {

@@ -8,6 +8,7 @@
 //! | `congestion` | congestion control | how many attempts may start while commits queue up |
 //! | `retries` | bounded retries with back-off | whether and when a task gets another attempt |
 //! | `exclusions` | per-job exclusion | which workers a job avoids |
+//! | `slow_workers` | earliest-finish placement | when a task waits for a quick worker |
 //! | `stragglers` | speculative execution | when a slow attempt gets a duplicate |
 
 pub(crate) mod congestion;
@@ -17,4 +18,5 @@ pub(crate) mod pushing;
 pub(crate) mod retries;
 pub(crate) mod route_tree;
 pub(crate) mod shares;
+pub(crate) mod slow_workers;
 pub(crate) mod stragglers;

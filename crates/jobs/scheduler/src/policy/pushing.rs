@@ -60,17 +60,18 @@ pub(crate) fn suit_all(guessed: &[Partition], wins: &[Arc<Win>]) -> bool {
     Partition::imbalance(guessed, Win::samples(wins)) <= SEALED_IMBALANCE_MAX
 }
 
-/// Gives each worker consecutive reduces, in proportion to the number that it can run at once.
+/// Gives each worker consecutive reduces, in proportion to its weight.
 pub(crate) fn plan(
     partitions: Arc<[Partition]>,
-    workers: &[(NodeName, Arc<str>, u32)],
+    workers: &[(NodeName, Arc<str>, f64)],
     push_bytes_min: u64,
 ) -> PushPlan {
-    let (all_slots, mut slots_so_far) = (workers.iter().map(|&(.., slots)| slots as usize).sum::<usize>().max(1), 0);
-    let homes = workers.iter().map(|(name, addr, slots)| {
-        let start = partitions.len() * slots_so_far / all_slots;
-        slots_so_far += *slots as usize;
-        Home { name: *name, addr: addr.clone(), reduces: start..partitions.len() * slots_so_far / all_slots }
+    let (all_weight, mut weight_so_far) = (workers.iter().map(|&(.., weight)| weight).sum::<f64>(), 0.0);
+    let reduces_for = |weight: f64| (partitions.len() as f64 * weight / all_weight).round() as usize;
+    let homes = workers.iter().map(|(name, addr, weight)| {
+        let start = reduces_for(weight_so_far);
+        weight_so_far += weight;
+        Home { name: *name, addr: addr.clone(), reduces: start..reduces_for(weight_so_far) }
     });
     let homes = Vec::from_iter(homes.filter(|home| !home.reduces.is_empty()));
     PushPlan { about_bytes: wire::encode(&(&partitions, &homes)).len(), partitions, homes, push_bytes_min }

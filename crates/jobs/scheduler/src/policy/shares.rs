@@ -8,6 +8,9 @@
 //! so counts as 50 slots. Bob holds 30 cores and 30 GiB, which counts as 30. Bob is served next, though he has more
 //! cores.
 //!
+//! Among one user's jobs, one whose running stage holds up another *leads*, and has four times the weight. This is critical-path
+//! scheduling: its reduces then run beside the other jobs, and not alone after them.
+//!
 //! A queue or a user is also charged half of what it has held in recent hours, as a moving average. If Ann has long had
 //! all 100 slots when Bob comes, she keeps 25 and he gets 75, and they then drift towards 50 each. A new scheduler
 //! remembers nothing of that.
@@ -29,6 +32,7 @@ const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
 const SAMPLING_GAP: Duration = Duration::from_secs(10);
 /// A user with no work is forgotten once their average has fallen below this many slots.
 const RECENT_SLOTS_MIN: f64 = 0.001;
+const LEADING_WEIGHT: u32 = 4;
 
 /// What slots are given to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,6 +119,7 @@ struct ClaimantShare {
     user: Arc<str>,
     share: ResourceShare,
     want: Option<Urgency>,
+    is_leading: bool,
 }
 
 #[derive(Default)]
@@ -235,7 +240,8 @@ impl Shares {
         self.queues.entry(queue.clone()).or_default().users.entry(user.clone()).or_insert_with(arrival).claimants += 1;
         self.users.entry(user.clone()).or_insert(UserSlots { last_in_slot: now, ..UserSlots::default() }).claimants +=
             1;
-        self.claimants.insert(claimant.into(), ClaimantShare { queue, user, share: newcomer(), want: None });
+        self.claimants
+            .insert(claimant.into(), ClaimantShare { queue, user, share: newcomer(), want: None, is_leading: false });
         self.review_priorities();
     }
 
@@ -290,6 +296,13 @@ impl Shares {
         };
         self.change(claimant, |_| want, |_| {});
         former.is_none()
+    }
+
+    pub fn set_leading(&mut self, claimant: Claimant, is_leading: bool) {
+        if let Some(share) = self.claimants.get_mut(&claimant).filter(|it| it.is_leading != is_leading) {
+            share.is_leading = is_leading;
+            self.change(claimant, |want| want, |_| {});
+        }
     }
 
     /// An attempt has taken a slot.
@@ -378,6 +391,9 @@ impl Shares {
         for share in [&mut claimant.share, &mut user.share, &mut queue.share] {
             change(share);
             share.rank.slots = dominant_slots(share.held, self.total).saturating_add((share.recent_slots / 2.0) as u32);
+        }
+        if claimant.is_leading {
+            claimant.share.rank.slots = claimant.share.rank.slots.div_ceil(LEADING_WEIGHT);
         }
         user.line.extend(claimant.want.map(|want| (want, claimant.share.rank, id)));
         if !user.line.is_empty() {

@@ -91,6 +91,7 @@ pub(crate) struct JobProgress {
     pub log_feed: LogFeed,
     pub live_attempts: u32,
     pub live_duplicates: u32,
+    pub live_on_slow_workers: u32,
     pub doubted_attempts: u32,
     pub counters: JobCounters,
     pub runs: MapOutputTracker,
@@ -178,6 +179,7 @@ impl JobProgress {
             log_feed: LogFeed::default(),
             live_attempts: 0,
             live_duplicates: 0,
+            live_on_slow_workers: 0,
             doubted_attempts: 0,
             counters: JobCounters::default(),
             runs: MapOutputTracker::default(),
@@ -387,8 +389,8 @@ impl JobProgress {
         }
     }
 
-    pub fn size(&self, task: TaskId, moved_bytes: u64) -> TaskSize {
-        TaskSize { planned_bytes: self.map(task).map_or(0, |map| map.bytes), moved_bytes }
+    pub fn size(&self, task: TaskId, moved_bytes: u64, cpu_ms: u64) -> TaskSize {
+        TaskSize { planned_bytes: self.map(task).map_or(0, |map| map.bytes), moved_bytes, cpu_ms }
     }
 
     fn map(&self, task: TaskId) -> Option<&MapTask> {

@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 
 use super::queue::{LargestFirst, Next, TaskQueue};
 use super::{DeferredAction, JobPhase, JobProgress};
-use crate::policy::crew;
 use crate::policy::retries::WORKERS_RISKED_MAX;
+use crate::policy::{crew, slow_workers};
 
 /// Each retry may want different workers, but only the first few are asked.
 const LOOK_AHEAD_MAX: usize = 16;
@@ -57,6 +57,21 @@ impl JobProgress {
             (fresh.len() + retries.len() + doubted.len()) as u32
         } else {
             0
+        }
+    }
+
+    /// The pace from which a worker is to get none of its waiting tasks, since they would end sooner elsewhere.
+    pub fn pace_max(&self) -> f64 {
+        let on_quick_workers = self.live_attempts.saturating_sub(self.live_on_slow_workers + self.doubted_attempts);
+        slow_workers::pace_max(self.waiting_count(), on_quick_workers)
+    }
+
+    /// Whether the running stage holds up another.
+    pub fn has_stage_to_follow(&self) -> bool {
+        match self.phase {
+            JobPhase::Running(Stage::Setup) => true,
+            JobPhase::Running(Stage::Map) => self.job.spec.reduce.is_some(),
+            _ => false,
         }
     }
 
@@ -200,6 +215,6 @@ impl JobProgress {
     }
 
     fn place_in_line(&self, task: TaskId) -> LargestFirst {
-        (Reverse(self.size(task, 0).planned_bytes), task.index)
+        (Reverse(self.size(task, 0, 0).planned_bytes), task.index)
     }
 }

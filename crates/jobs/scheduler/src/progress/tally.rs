@@ -13,7 +13,7 @@ use pactfs_job_api::{
 use super::doubt::is_in_doubt;
 use super::{JobPhase, JobProgress};
 use crate::planning::inputs::both;
-use crate::policy::stragglers::StagePace;
+use crate::policy::stragglers::{StagePace, TaskSize};
 
 const SKIPPED_NAMED_MAX: usize = 10;
 const INNER_CONFLICT_REMEDY: &str = ". Tasks that keep conflicting with each other run one or two at a time: give each a file or folder \
@@ -147,9 +147,8 @@ impl JobProgress {
         &self.stages[stage as usize].pace
     }
 
-    pub fn note_pace(&mut self, task: TaskId, time: Duration, moved_bytes: u64) {
-        let size = self.size(task, moved_bytes);
-        self.stages[task.stage as usize].pace.note_commit(time, size);
+    pub fn note_pace(&mut self, stage: Stage, time: Duration, size: TaskSize) {
+        self.stages[stage as usize].pace.note_commit(time, size);
     }
 
     /// How many of a stage's tasks have won, and how many it has.

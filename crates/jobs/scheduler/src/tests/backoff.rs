@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-const ASLEEP: AttemptProgress = AttemptProgress::Running { asleep: true, moved_bytes: 0 };
+const ASLEEP: AttemptProgress = AttemptProgress::Running { asleep: true, moved_bytes: 0, cpu_ms: 0 };
 const LONGEST_ATTEMPT_MS: u64 = 8000;
 
 fn no_room() -> AttemptVerdict {

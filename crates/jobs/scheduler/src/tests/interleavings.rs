@@ -261,7 +261,8 @@ impl World {
                 let fetched = if stage == Stage::Reduce { self.fetch(&held) } else { Saving::Done };
                 if fetched == Saving::Done {
                     let asleep = self.random.random_ratio(1, 3);
-                    (held.progress, held.is_reported) = (AttemptProgress::Running { asleep, moved_bytes: 0 }, false);
+                    (held.progress, held.is_reported) =
+                        (AttemptProgress::Running { asleep, moved_bytes: 0, cpu_ms: 0 }, false);
                 }
                 (fetched == Saving::Lost).then(|| AttemptVerdict::Starved(Starved(String::new())))
             }

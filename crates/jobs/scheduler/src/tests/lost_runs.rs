@@ -95,7 +95,7 @@ fn a_reduce_that_waits_for_a_lost_holder_makes_way_for_the_recomputation() {
 #[test]
 fn a_reduce_that_has_its_input_may_finish_the_job_without_the_lost_runs() {
     let (mut scenario, reduce) = reducing();
-    scenario.report(reduce, AttemptProgress::Running { asleep: false, moved_bytes: 0 });
+    scenario.report(reduce, AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 });
     scenario.lose(1);
     scenario.commit(reduce);
     assert!(matches!(scenario.actions[..], [DeferredAction::Publish]));
@@ -272,7 +272,7 @@ fn tasks_that_a_job_lacks_are_never_handed_out_whatever_a_worker_says() {
     scenario.enrol(
         "w0",
         4,
-        vec![Update { attempt, progress: AttemptProgress::Running { asleep: true, moved_bytes: 0 } }],
+        vec![Update { attempt, progress: AttemptProgress::Running { asleep: true, moved_bytes: 0, cpu_ms: 0 } }],
     );
     scenario.plan(JOB, 1, &[]);
     scenario.enrol_with_runs("w1", 4, vec![], vec![(JOB, vec![7, u32::MAX])]);

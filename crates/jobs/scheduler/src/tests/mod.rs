@@ -13,6 +13,7 @@ mod retries;
 mod scripts;
 mod sealing;
 mod silence;
+mod slow_workers;
 mod slowness;
 mod winners;
 
@@ -323,7 +324,7 @@ fn a_worker_holds_its_next_task_ahead_if_tasks_are_brief_but_slow_to_get_their_i
     scenario.submit(0, "ann", 100);
     let first = scenario.poll()[0];
     scenario.pass(600, true);
-    scenario.report(first, AttemptProgress::Running { asleep: false, moved_bytes: 0 });
+    scenario.report(first, AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 });
     scenario.pass(100, true);
     scenario.commit(first);
     assert_eq!(scenario.poll().len(), 2);
@@ -379,7 +380,7 @@ fn a_sleeper_gets_a_duplicate_soon_and_the_loser_is_stopped() {
     let mut scenario = Scenario::new(&[1]);
     scenario.submit(0, "ann", 1);
     let sleeper = scenario.poll()[0];
-    scenario.report(sleeper, AttemptProgress::Running { asleep: true, moved_bytes: 0 });
+    scenario.report(sleeper, AttemptProgress::Running { asleep: true, moved_bytes: 0, cpu_ms: 0 });
     assert!(scenario.pass(5000, false).is_empty(), "it may be waiting for the filesystem");
     let duplicates = scenario.pass(100, true);
     assert_eq!(tasks(&duplicates), [(0, 1)]);
@@ -395,7 +396,7 @@ fn among_very_many_attempts_a_sleeper_is_found_a_few_ticks_later_at_most() {
     let mut scenario = Scenario::new(&[24; 1000]);
     scenario.submit(0, "ann", 24_000);
     let sleeper = scenario.poll()[23_999];
-    scenario.report(sleeper, AttemptProgress::Running { asleep: true, moved_bytes: 0 });
+    scenario.report(sleeper, AttemptProgress::Running { asleep: true, moved_bytes: 0, cpu_ms: 0 });
     assert_eq!(tasks(&scenario.pass(1000, true)), [(sleeper.task.index, 1)]);
 }
 
@@ -404,10 +405,9 @@ fn long_tasks_are_not_all_duplicated() {
     for (asleep, duplicates) in [(false, 0), (true, 3)] {
         let mut scenario = Scenario::new(&[40, 40]);
         scenario.submit(0, "ann", 40);
-        scenario
-            .poll()
-            .into_iter()
-            .for_each(|attempt| scenario.report(attempt, AttemptProgress::Running { asleep, moved_bytes: 0 }));
+        scenario.poll().into_iter().for_each(|attempt| {
+            scenario.report(attempt, AttemptProgress::Running { asleep, moved_bytes: 0, cpu_ms: 0 })
+        });
         assert_eq!(scenario.pass(60_000, true).len(), duplicates);
     }
 }
@@ -420,7 +420,10 @@ fn a_new_scheduler_runs_only_what_is_neither_won_nor_running() {
         first_attempt(id, job, task)
     };
     let running = |index| {
-        vec![Update { attempt: attempt(index), progress: AttemptProgress::Running { asleep: false, moved_bytes: 0 } }]
+        vec![Update {
+            attempt: attempt(index),
+            progress: AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 },
+        }]
     };
     scenario.admit(job, "ann");
     scenario.enrol("w0", 4, running(1));
@@ -448,7 +451,7 @@ fn a_new_scheduler_waits_for_workers_that_enrol_slowly() {
         scenario.enrol(
             &format!("w{index}"),
             2,
-            vec![Update { attempt, progress: AttemptProgress::Running { asleep: false, moved_bytes: 0 } }],
+            vec![Update { attempt, progress: AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 } }],
         );
     }
     assert_eq!(tasks(&scenario.pass(10_000, true)), [(6, 0)]);
@@ -467,12 +470,14 @@ fn only_a_brief_task_borrows_the_slot_of_one_that_waits_for_the_filesystem() {
             running.extend(scenario.pass(1000, false));
         }
         assert_eq!(running.len(), 2);
-        running.iter().for_each(|&it| scenario.report(it, AttemptProgress::Lending { moved_bytes: 0 }));
+        running.iter().for_each(|&it| scenario.report(it, AttemptProgress::Lending { moved_bytes: 0, cpu_ms: 0 }));
         let borrowing = scenario.pass(1000, false);
         assert_eq!(borrowing.len(), borrowers);
 
         // The loans are called in, so the slots of the borrowers are not filled again.
-        running.iter().for_each(|&it| scenario.report(it, AttemptProgress::Running { asleep: false, moved_bytes: 0 }));
+        running
+            .iter()
+            .for_each(|&it| scenario.report(it, AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 }));
         for borrower in borrowing {
             scenario.commit(borrower);
             assert!(scenario.pass(1000, false).is_empty());
@@ -495,14 +500,13 @@ fn the_last_attempts_of_a_large_stage_of_short_tasks_get_backups_as_soon_as_they
 }
 
 #[test]
-fn a_worker_that_lags_is_the_last_choice_and_gets_none_of_a_large_stages_last_tasks() {
-    for (tasks, started, on_the_slow_one) in [(10, 10, 0), (41, 38, 0), (60, 40, 2)] {
-        let mut scenario = Scenario::new(&[2; 20]);
-        let (slow, now) = ("w0".parse().unwrap(), scenario.now.instant);
-        (0..8).for_each(|_| scenario.board.fleet.workers.get_mut(&slow).unwrap().health.note_lateness(3.0, now));
-        scenario.submit(0, "ann", tasks);
-        let attempts = scenario.poll();
-        let there = attempts.iter().filter(|attempt| scenario.holders[&attempt.id] == slow).count();
-        assert_eq!((attempts.len(), there), (started, on_the_slow_one));
-    }
+fn among_a_users_jobs_one_whose_maps_hold_up_reduces_has_four_times_the_weight() {
+    let mut scenario = Scenario::new(&[]);
+    scenario.admit_stages(JobId(TERM, 0), "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 2 }");
+    scenario.plan(JobId(TERM, 0), 100, &[]);
+    scenario.submit(1, "ann", 100);
+    scenario.submit(2, "bob", 100);
+    scenario.enrol("w0", 40, vec![]);
+    let running = scenario.poll();
+    assert_eq!([0, 1, 2].map(|job| running.iter().filter(|attempt| attempt.job.1 == job).count()), [15, 5, 20]);
 }

@@ -9,7 +9,7 @@ use super::*;
 use crate::policy::pushing::{guess_partitions, suit_all};
 
 /// Ends each map with a run of this size, and does the deferred work of pushing.
-fn run_maps(scenario: &mut Scenario, output_bytes: u64) {
+pub(super) fn run_maps(scenario: &mut Scenario, output_bytes: u64) {
     while scenario.actions.is_empty() {
         for map in scenario.pass(50, true) {
             scenario.end(map, AttemptVerdict::Committed(Win { output_bytes, ..held() }));

@@ -95,7 +95,7 @@ fn a_full_queue_starts_no_task_or_duplicate_and_holds_up_no_other() {
     scenario.set_queue("narrow", Queue { priority: 1, cores_max: Some(3), ..Queue::default() });
     scenario.submit_to("narrow", 0, "ann", 9, "map.cores = 2");
     let first = scenario.poll();
-    scenario.report(first[0], AttemptProgress::Running { asleep: true, moved_bytes: 0 });
+    scenario.report(first[0], AttemptProgress::Running { asleep: true, moved_bytes: 0, cpu_ms: 0 });
     scenario.submit_to("narrow", 1, "bob", 9, "map.cores = 2");
     scenario.submit(2, "cat", 4);
     assert_eq!((first.len(), counts(&scenario.pass(20_000, true))), (1, [0, 0, 4]));

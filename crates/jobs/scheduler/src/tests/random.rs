@@ -42,9 +42,10 @@ impl RandomHistory {
         }
         let verdict = match self.random.random_range(0..24) {
             0..8 => {
-                return self
-                    .scenario
-                    .report(attempt, AttemptProgress::Running { asleep: self.random.random(), moved_bytes: 0 });
+                return self.scenario.report(
+                    attempt,
+                    AttemptProgress::Running { asleep: self.random.random(), moved_bytes: 0, cpu_ms: 0 },
+                );
             }
             8..10 => {
                 self.held.insert(attempt.id, (attempt, true));

@@ -6,7 +6,7 @@ use pactfs_job_api::runs::Saving;
 use super::lost_runs::{JOB, held, reducing};
 use super::*;
 
-const RUNNING: AttemptProgress = AttemptProgress::Running { asleep: false, moved_bytes: 0 };
+const RUNNING: AttemptProgress = AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 };
 
 impl Scenario {
     fn trusted(&self) -> usize {

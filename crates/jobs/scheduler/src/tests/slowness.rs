@@ -12,31 +12,32 @@ const TICK_MS: u64 = TICK.as_millis() as u64;
 
 /// What an attempt does once it has started.
 #[derive(Clone, Copy, Default)]
-struct Behaviour {
-    ms: u64,
-    asleep: bool,
-    bytes_per_ms: u64,
+pub(super) struct Behaviour {
+    pub ms: u64,
+    pub asleep: bool,
+    pub bytes_per_ms: u64,
+    pub cpu_percent: u64,
 }
 
-fn busy(ms: u64) -> Behaviour {
+pub(super) fn busy(ms: u64) -> Behaviour {
     Behaviour { ms, ..Behaviour::default() }
 }
 
 /// Plays the workers, and a coordinator that takes `commits_per_tick`.
-struct Model {
-    scenario: Scenario,
-    clock_ms: u64,
+pub(super) struct Model {
+    pub scenario: Scenario,
+    pub clock_ms: u64,
     commits_per_tick: usize,
     /// For a slot, each with when it came.
     waiting: Vec<(Attempt, u64)>,
     running: BTreeMap<AttemptId, (Attempt, u64, Behaviour)>,
     committing: VecDeque<(Attempt, u64, Behaviour)>,
-    started: Vec<(u64, Attempt)>,
+    pub started: Vec<(u64, Attempt)>,
     commits: u64,
 }
 
 impl Model {
-    fn new(slots: &[u32]) -> Self {
+    pub fn new(slots: &[u32]) -> Self {
         let (scenario, running, committing) = (Scenario::new(slots), BTreeMap::new(), VecDeque::new());
         Self {
             scenario,
@@ -51,7 +52,7 @@ impl Model {
     }
 
     /// It stops early once a job may be published.
-    fn run(&mut self, ms: u64, behave: impl Fn(Attempt, &str) -> Behaviour) {
+    pub fn run(&mut self, ms: u64, behave: impl Fn(Attempt, &str) -> Behaviour) {
         let end = self.clock_ms + ms;
         while self.clock_ms < end && self.scenario.actions.is_empty() {
             self.clock_ms += TICK_MS;
@@ -73,7 +74,8 @@ impl Model {
             if attempt.spare || *taken < self.scenario.board.fleet.workers[&worker].capacity.cores {
                 *taken += u32::from(!attempt.spare);
                 let behaviour = behave(attempt, &worker);
-                self.scenario.report(attempt, AttemptProgress::Running { asleep: behaviour.asleep, moved_bytes: 0 });
+                self.scenario
+                    .report(attempt, AttemptProgress::Running { asleep: behaviour.asleep, moved_bytes: 0, cpu_ms: 0 });
                 self.running.insert(attempt.id, (attempt, self.clock_ms, behaviour));
                 self.started.push((self.clock_ms, attempt));
             } else if self.clock_ms - came_ms >= 400 {
@@ -93,10 +95,14 @@ impl Model {
             if elapsed >= behaviour.ms {
                 self.scenario.report(attempt, AttemptProgress::Committing);
                 self.committing.push_back((attempt, since, behaviour));
-            } else if behaviour.bytes_per_ms > 0 && elapsed.is_multiple_of(1000) {
+            } else if behaviour.bytes_per_ms + behaviour.cpu_percent > 0 && elapsed.is_multiple_of(1000) {
                 self.scenario.report(
                     attempt,
-                    AttemptProgress::Running { asleep: false, moved_bytes: elapsed * behaviour.bytes_per_ms },
+                    AttemptProgress::Running {
+                        asleep: false,
+                        moved_bytes: elapsed * behaviour.bytes_per_ms,
+                        cpu_ms: elapsed * behaviour.cpu_percent / 100,
+                    },
                 );
             }
             elapsed < behaviour.ms
@@ -110,7 +116,11 @@ impl Model {
 
     fn end(&mut self, (attempt, since, behaviour): (Attempt, u64, Behaviour), verdict: AttemptVerdict) {
         let ms = self.clock_ms - since;
-        let usage = CommandUsage { moved_bytes: ms * behaviour.bytes_per_ms, ..CommandUsage::default() };
+        let usage = CommandUsage {
+            moved_bytes: ms * behaviour.bytes_per_ms,
+            cpu_ms: ms * behaviour.cpu_percent / 100,
+            ..CommandUsage::default()
+        };
         let ending = Ending {
             waits: Default::default(),
             has_log: false,
@@ -124,7 +134,7 @@ impl Model {
         self.scenario.report(attempt, AttemptProgress::Ended(Arc::new(ending)));
     }
 
-    fn duplicated(&self) -> Vec<u32> {
+    pub fn duplicated(&self) -> Vec<u32> {
         self.started.iter().filter(|(_, it)| it.duplicate).map(|(_, it)| it.task.index).collect()
     }
 

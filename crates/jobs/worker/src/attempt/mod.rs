@@ -21,11 +21,12 @@ mod clashes;
 mod commit;
 mod logs;
 mod processes;
+mod progress;
 mod scripted;
 mod served_mount;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pactfs_client::{Staged, Transaction, WaitMeter};
@@ -74,6 +75,7 @@ pub(crate) struct RunningAttempt {
     stderr: Arc<StderrTail>,
     has_log: Mutex<bool>,
     is_lending: Mutex<bool>,
+    uploading_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     timeout: Timeout,
     /// From when its commands start until its disks have been asked.
     writeback: Mutex<Option<Arc<WritebackCheck>>>,
@@ -134,6 +136,7 @@ impl RunningAttempt {
             waits: Mutex::default(),
             has_log: Mutex::new(false),
             is_lending: Mutex::new(false),
+            uploading_bytes: OnceLock::new(),
             timeout: Timeout::default(),
             writeback: Mutex::default(),
             upload_permit: Mutex::default(),
@@ -236,8 +239,13 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let ran = self.run_task(self.assignment.attempt.number).await?;
-        let won = if self.has_outputs() { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
-        won.map(AttemptVerdict::Committed)
+        let commit =
+            async { if self.has_outputs() { self.commit_with_outputs(ran).await } else { self.commit(ran).await } };
+        tokio::select! {
+            biased;
+            won = commit => won.map(AttemptVerdict::Committed),
+            never = self.report_uploading() => match never {},
+        }
     }
 
     fn has_outputs(&self) -> bool {
@@ -257,6 +265,7 @@ impl RunningAttempt {
 
     async fn begin(&self) -> AttemptResult<Transaction> {
         let txn = self.job.client.begin().await?;
+        _ = self.uploading_bytes.set(Box::new(txn.uploading_bytes()));
         // Even a task that only reads commits its "won" record. A recomputation commits nothing.
         if self.assignment.run.recompute.is_none() {
             txn.watch(Watch::WillWrite);
@@ -303,7 +312,7 @@ impl RunningAttempt {
 
     fn note_start(&self) {
         *self.started.lock() = Some(self.context.host.now());
-        self.report(AttemptProgress::Running { asleep: false, moved_bytes: 0 });
+        self.report(AttemptProgress::Running { asleep: false, moved_bytes: 0, cpu_ms: 0 });
     }
 
     fn may_lend(&self, slot: &Slot<'_>) -> bool {
@@ -315,14 +324,6 @@ impl RunningAttempt {
         *self.is_lending.lock() = is_lending;
         self.report_running(false);
         is_lending.then(|| self.context.loans.lend())
-    }
-
-    fn report_running(&self, asleep: bool) {
-        let moved_bytes = roughly(self.usage.lock().moved_bytes);
-        self.report(match *self.is_lending.lock() {
-            true => AttemptProgress::Lending { moved_bytes },
-            false => AttemptProgress::Running { asleep, moved_bytes },
-        });
     }
 
     fn note_exit(&self) {
@@ -347,10 +348,4 @@ impl RunningAttempt {
 /// Reasons may quote paths and data, and end up in notes.
 fn brief(reason: String) -> String {
     reason.chars().take(1000).collect()
-}
-
-/// Whole mebibytes, to three binary digits, so that a long task has news for the scheduler only now and then.
-fn roughly(bytes: u64) -> u64 {
-    let dropped = bytes.checked_ilog2().unwrap_or(0).saturating_sub(2).max(20);
-    bytes >> dropped << dropped
 }

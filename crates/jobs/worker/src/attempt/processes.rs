@@ -272,7 +272,11 @@ impl RunningAttempt {
         let feed = match input {
             Prefetched::ForCommand(feed) => feed,
             Prefetched::Identity(copying) => {
-                return copying.await.inspect(|(bytes, _)| self.usage.lock().moved_bytes = 2 * bytes);
+                return tokio::select! {
+                    biased;
+                    copied = copying => copied.inspect(|(bytes, _)| self.usage.lock().moved_bytes = 2 * bytes),
+                    never = self.report_copying() => match never {},
+                };
             }
         };
         let spec = &self.job.job.spec;

@@ -200,7 +200,7 @@ fn note<'a>(context: &'a WorkerContext, unfinished: &mut Unfinished<'a>, Update 
             let cores = if attempt.spare { 0 } else { attempt.allowance.cores };
             unfinished.entry(attempt.id).or_insert_with(|| context.slots.try_acquire_many(cores).ok());
         }
-        AttemptProgress::Committing => _ = unfinished.insert(attempt.id, None),
+        AttemptProgress::Committing | AttemptProgress::Uploading { .. } => _ = unfinished.insert(attempt.id, None),
         AttemptProgress::Returned | AttemptProgress::Ended(_) => _ = unfinished.remove(&attempt.id),
     }
 }

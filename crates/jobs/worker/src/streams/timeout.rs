@@ -21,21 +21,26 @@ pub(crate) struct Timeout {
     pub storing: StreamWait,
 }
 
-/// When the present wait began, if there is one.
 #[derive(Clone, Default)]
-pub(crate) struct StreamWait(Arc<Mutex<Option<Instant>>>);
+pub(crate) struct StreamWait(Arc<Mutex<StreamState>>);
+
+#[derive(Default)]
+struct StreamState {
+    waiting_since: Option<Instant>,
+    written_bytes: u64,
+}
 
 impl Timeout {
     /// Whether the command's stdin or stdout is waiting for the cluster.
     pub fn is_held_up(&self) -> bool {
-        [&self.fetching, &self.storing].iter().any(|wait| wait.0.lock().is_some())
+        [&self.fetching, &self.storing].iter().any(|wait| wait.since().is_some())
     }
 
     pub async fn run_out(&self, host: &Host, mut left: Duration, unanswered_since: impl Fn() -> Option<Instant>) {
         while !left.is_zero() {
             let step = left.min(STEP);
             host.sleep(step).await;
-            let waits = [*self.fetching.0.lock(), *self.storing.0.lock(), unanswered_since()];
+            let waits = [self.fetching.since(), self.storing.since(), unanswered_since()];
             match waits.into_iter().flatten().min().map(|since| since.elapsed()) {
                 Some(waited) if waited >= step => {}
                 _ => left -= step,
@@ -59,8 +64,17 @@ impl StreamWait {
         produced
     }
 
+    /// Those that have gone through [`Self::between_writes`].
+    pub fn written_bytes(&self) -> u64 {
+        self.0.lock().written_bytes
+    }
+
+    fn since(&self) -> Option<Instant> {
+        self.0.lock().waiting_since
+    }
+
     fn set(&self, waiting: bool) {
-        *self.0.lock() = waiting.then(Instant::now);
+        self.0.lock().waiting_since = waiting.then(Instant::now);
     }
 }
 
@@ -74,7 +88,7 @@ impl Write for WatchedWriter<'_> {
         self.wait.set(false);
         let written = self.stdin.write(bytes);
         self.wait.set(true);
-        written
+        written.inspect(|&bytes| self.wait.0.lock().written_bytes += bytes as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -6,3 +6,4 @@ mod faults;
 mod ordering;
 mod random;
 mod site;
+mod slow_workers;
