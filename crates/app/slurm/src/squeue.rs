@@ -116,8 +116,8 @@ pub struct Flags {
     noheader: bool,
     #[arg(short = 'M', long, hide = true, value_parser = this_cluster)]
     clusters: Option<String>,
-    // No queue is hidden, there is no other cluster, and no field is dearer than the state.
-    #[arg(short, long, aliases = ["hide", "local", "only-job-state"], hide = true)]
+    // No queue is hidden, there is no other cluster, amounts are exact, and no field is dearer than the state.
+    #[arg(short, long, aliases = ["hide", "local", "noconvert", "only-job-state"], hide = true)]
     all: bool,
 }
 

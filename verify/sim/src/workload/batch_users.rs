@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_client::Client;
-use pactfs_job_api::ScriptClient;
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{Request, Response};
 use pactfs_job_api::scripts::{
     ArraySpec, ScriptAction, ScriptBody, ScriptFilter, ScriptRequest, ScriptResponse, ScriptRunId, ScriptSpec,
     ScriptState, ScriptStatus,
 };
+use pactfs_job_api::{Resources, ScriptClient};
 use pactfs_types::{ErrorKind, Identity, Role};
 
 use crate::batch_record::file_of;
@@ -75,6 +75,9 @@ impl BatchUser<'_> {
             array,
             requeue: dice.percent(60),
             atomic: dice.percent(30),
+            // The model's workers have 2 cores. They keep no limit, so these also stand for scripts that overrun.
+            needs: Resources { cores: 1 + u32::from(dice.percent(25)), memory_bytes: 0 },
+            time_limit: dice.percent(80).then(|| dice.millis(100..=20_000)),
             ..ScriptSpec::default()
         };
         let answer =

@@ -18,7 +18,7 @@ use crate::syntax::{array, dependency, duration, gres, memory, moment, signal};
 const FLAGS_WITH_VARIABLES: &str = "account acctg-freq batch clusters constraint container core-spec cpus-per-gpu \
     delay-boot distribution error export get-user-env gpu-bind gpu-freq gpus gpus-per-node gpus-per-task gres gres-flags hint \
     input job-name mem-bind mem-per-cpu mem-per-gpu network open-mode output overcommit partition power profile qos \
-    reservation signal spread-job thread-spec threads-per-core wckey";
+    reservation signal thread-spec threads-per-core wckey";
 /// Likewise, but any value turns them on.
 const SWITCHES_WITH_VARIABLES: [&str; 5] = ["exclusive", "ignore-pbs", "no-requeue", "requeue", "wait"];
 const RENAMED_VARIABLES: [(&str, &str); 4] =
@@ -163,6 +163,20 @@ pub struct Flags {
     mail_type: Option<String>,
     #[arg(long, hide = true)]
     mail_user: Option<String>,
+    #[arg(long, hide = true)]
+    wckey: Option<String>,
+    #[arg(long, hide = true, require_equals = true, value_parser = only("0", "choose a queue with -p"))]
+    nice: Option<String>,
+    #[arg(short = 'm', long, hide = true)]
+    distribution: Option<String>,
+    #[arg(long, hide = true)]
+    switches: Option<String>,
+    #[arg(long, hide = true)]
+    acctg_freq: Option<String>,
+    #[arg(long, hide = true, value_parser = only("multithread", "each of a machine's threads counts as a core"))]
+    hint: Option<String>,
+    #[arg(long, hide = true, value_parser = only("none", "pactfs makes no profiles"))]
+    profile: Option<String>,
     #[arg(short = 'C', long, hide = true, value_parser = only("", "workers have no features; try --gres or --nodelist"))]
     constraint: Option<String>,
     #[arg(short, long, hide = true, value_parser = only("/dev/null", "redirect stdin within the script"))]
@@ -175,7 +189,7 @@ pub struct Flags {
     wait_all_nodes: Option<u8>,
     #[arg(short = 's', long, hide = true)]
     oversubscribe: bool,
-    #[arg(short = 'k', long, aliases = ["contiguous", "use-min-nodes"], hide = true)]
+    #[arg(short = 'k', long, aliases = ["contiguous", "spread-job", "use-min-nodes"], hide = true)]
     no_kill: bool,
     #[arg(short, long, hide = true, action = ArgAction::Count)]
     verbose: u8,

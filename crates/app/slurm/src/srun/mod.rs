@@ -78,8 +78,8 @@ pub struct Flags {
     /// For %x in those files' names
     #[arg(short = 'J', long, value_name = "NAME", env = "SLURM_JOB_NAME", default_value = "")]
     job_name: String,
-    /// No task is bound to cores
-    #[arg(long, alias = "cpu_bind", value_name = "HOW", value_delimiter = ',', value_parser = ["q", "quiet", "no", "none"])]
+    /// A step may use all of the job's cores
+    #[arg(long, alias = "cpu_bind", value_name = "HOW", value_delimiter = ',', value_parser = ["q", "quiet", "no", "none", "cores", "threads"])]
     cpu_bind: Vec<String>,
     #[arg(long, hide = true, value_parser = ["none"])]
     mpi: Option<String>,

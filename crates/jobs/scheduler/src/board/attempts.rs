@@ -89,7 +89,7 @@ impl Board {
         let worker = self.worker(name);
         (worker.held, worker.committing) = (worker.held - footprint, worker.committing + 1);
         worker.held_counted -= &counted;
-        self.lift_reservation(name);
+        self.review_reservations(name);
         if was_preempted {
             self.note_evicted(name);
         }

@@ -15,6 +15,7 @@ pub(super) enum Bid {
     Start { job: JobId, task: TaskId, worker: NodeName, fit: CrewFit },
     StartScript { line: LineId, script: ScriptId, worker: NodeName },
     Reserve { claimant: Claimant, next: Option<Next>, worker: NodeName, needs: Resources },
+    ReserveForScript { line: LineId, closest: NodeName },
 }
 
 impl Bid {

@@ -22,6 +22,7 @@
 //! | `updates` | what workers report of their attempts |
 //! | `lateness` | what attempts' times show of stages and workers |
 //! | `script_placing`, with `script_state` | which batch script goes to which worker |
+//! | `script_packing`, `backfilling`, with `gaps` | keeping workers full, while wide scripts wait too |
 //! | `script_presence` | the runs of scripts that workers hold, or have lost |
 //! | `script_batches` | what is to be committed about scripts, and what follows from that |
 //! | `log_tails` | the stderr of running attempts, for people to read |
@@ -31,11 +32,13 @@
 //! | `attempts`, with `live` | the bookkeeping of live attempts |
 
 mod attempts;
+mod backfilling;
 mod bid;
 mod demand;
 mod draining;
 mod duplicates;
 mod eligibility;
+mod gaps;
 mod lateness;
 mod live;
 mod log_tails;
@@ -49,6 +52,7 @@ mod reservations;
 mod reserving;
 mod runs;
 mod script_batches;
+mod script_packing;
 mod script_placing;
 mod script_presence;
 pub(crate) mod script_state;

@@ -37,7 +37,8 @@ impl Board {
         if self.congestion.is_jammed() {
             return;
         }
-        while self.vacancies.any_unoffered() || (self.reconsider && self.vacancies.count() > 0) {
+        let has_room = |board: &Self| board.vacancies.count() > 0 || !board.scripts.backfill.gaps.is_empty();
+        while self.vacancies.any_unoffered() || (self.reconsider && has_room(self)) {
             let known = declined.len();
             let chosen = self.choose(&mut declined);
             // Room only shrinks from here on, so they need not be asked again.
@@ -46,6 +47,7 @@ impl Board {
                 Some(Bid::Start { job, task, worker, .. }) => self.assign(job, task, worker, AttemptRole::default()),
                 Some(Bid::StartScript { line, script, worker }) => self.start_script(line, script, worker),
                 Some(Bid::Reserve { claimant, next, worker, needs }) => self.reserve(claimant, next, worker, needs),
+                Some(Bid::ReserveForScript { line, closest }) => self.reserve_for_script(line, closest),
                 None => {
                     self.vacancies.note_all_declined();
                     break;
@@ -72,6 +74,7 @@ impl Board {
                 name,
                 worker.and_then(|worker| worker.vacancy(reserved, open_max, self.may_hold_ahead, self.now.instant)),
             );
+            self.update_gap(name);
         }
         self.update_lines();
         while let Some(id) = self.changed_jobs.pop() {

@@ -4,9 +4,12 @@
 //! and its task fits nowhere, it reserves the worker that is closest to having enough. The reservation takes up room, and
 //! counts in the job's share, as the attempt would. It lasts only until the worker frees a slot or the next tick, and is
 //! then made again if it is still that job's turn. So it never outlives its reason, and a job holds no more than its share.
+//!
+//! Scripts reserve in the same way, and [`super::backfilling`] uses the room meanwhile.
 
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
+use rustc_hash::FxHashSet;
 
 use super::Board;
 use super::bid::Bid;
@@ -72,7 +75,24 @@ impl Board {
         self.changed_workers.push(worker);
     }
 
-    pub(super) fn lift_reservation(&mut self, worker: NodeName) {
+    /// A worker has freed a slot, so whoever reserved it must ask again.
+    ///
+    /// A line then gives up all of its reservations, or the others would count against it and it could lose the best. So
+    /// does a line whose script would fit there now.
+    pub(super) fn review_reservations(&mut self, freed: NodeName) {
+        if !self.scripts.lines.all.is_empty() {
+            let (all, worker) = (&self.reservations.by_worker, &self.fleet.workers[&freed]);
+            let concerned = all.iter().filter(|&(&name, &(claimant, _, needs, _))| {
+                claimant.job().is_none() && (name == freed || (worker.capacity - worker.held).holds(needs))
+            });
+            let lines = FxHashSet::from_iter(concerned.map(|(_, &(claimant, ..))| claimant));
+            let theirs = all.iter().filter(|(_, (claimant, ..))| lines.contains(claimant)).map(|(&name, _)| name);
+            Vec::from_iter(theirs).into_iter().for_each(|name| self.lift_reservation(name));
+        }
+        self.lift_reservation(freed);
+    }
+
+    fn lift_reservation(&mut self, worker: NodeName) {
         let Some((id, next, needs, _)) = self.reservations.by_worker.remove(&worker) else { return };
         self.reservations.by_claimant.entry(id).and_modify(|count| *count -= 1);
         self.reservations.by_task.entry((id, next)).and_modify(|count| *count -= 1);

@@ -8,12 +8,14 @@ use pactfs_job_api::scripts::{PendingReason, ScriptEnding, ScriptId, ScriptState
 use pactfs_types::NodeName;
 
 use super::Board;
+use super::backfilling::RESERVATIONS_PER_LINE_MAX;
 use super::bid::Bid;
-use super::script_state::PlacedRun;
+use super::script_state::{PlacedRun, Scripts};
 use crate::fleet::EnrolledWorker;
 use crate::policy::shares::{Claimant, Urgency};
 use crate::policy::slow_workers;
 use crate::scripts::lines::{LineId, obstacle};
+use crate::scripts::timetable::{Room, end_ms};
 
 /// After this many losses a script keeps off the worker of the last, if it has a choice.
 const LOSSES_BEFORE_AVOIDING: u32 = 2;
@@ -65,24 +67,32 @@ impl Board {
 
     pub(super) fn bid_of_line(&self, line: LineId) -> Option<Bid> {
         let (script, needs) = self.head(line).filter(|&(_, needs)| self.shares.is_within_cap(line, needs))?;
-        let (counted, suits) = (&self.scripts.lines.all[&line].shape.counted, self.suits_line(line)?);
-        let has_room = |&name: &NodeName| self.vacancies.of(name).is_some_and(|it| it.holds(needs)) && suits(name);
-        let pace_max = LazyCell::new(|| self.pace_max_of_script(line, script));
-        let speed = |name: &NodeName| &self.fleet.workers[name].speed;
-        let is_quick_enough = |name: &NodeName| !speed(name).lags() || speed(name).pace() < *pace_max;
-        let free = || self.vacancies.admitting_with(needs, counted).filter(has_room);
-        if let Some(worker) = free().find(|name| !speed(name).lags()).or_else(|| free().find(is_quick_enough)) {
-            return Some(Bid::StartScript { line, script, worker });
-        }
-        let suits = |name| suits(name) && is_quick_enough(&name);
+        let (may_use, pace_max) = (self.suits_line(line)?, LazyCell::new(|| self.pace_max_of_script(line, script)));
+        let speed = |name: NodeName| &self.fleet.workers[&name].speed;
+        let suits = |name| may_use(name) && (!speed(name).lags() || speed(name).pace() < *pace_max);
+        let quick = self.best_fit(line, script, |name| !speed(name).lags() && may_use(name));
+        let worker = quick.or_else(|| self.best_fit(line, script, |name| speed(name).lags() && suits(name)));
+        (worker.map(|worker| Bid::StartScript { line, script, worker }))
+            .or_else(|| self.bid_for_gap(line, suits))
+            .or_else(|| self.bid_to_reserve_for(line, needs, suits))
+            .or_else(|| self.bid_to_overtake(line, suits))
+    }
+
+    /// It reserves only while there is free room that others might take.
+    fn bid_to_reserve_for(&self, line: LineId, needs: Resources, suits: impl Fn(NodeName) -> bool) -> Option<Bid> {
+        let counted = &self.scripts.lines.all[&line].shape.counted;
         // Quick tasks are sent ahead to wait for a worker's next slot, which would therefore never be seen free.
         let is_overtaken = || self.vacancies.admitting_with(needs, counted).any(&suits);
-        if !(Self::is_wide(needs, counted) || is_overtaken()) || self.shares.claims().nth(1).is_none() {
+        let has_rivals = || self.shares.claims().nth(1).is_some() || self.waiting_count(line.into()) > 1;
+        if !(Self::is_wide(needs, counted) || is_overtaken())
+            || !has_rivals()
+            || self.reservations.count(line) >= RESERVATIONS_PER_LINE_MAX
+        {
             return None;
         }
-        let worker =
-            self.vacancies.closest(needs, counted, |name| self.reservations.on(name).is_none() && suits(name))?;
-        Some(Bid::Reserve { claimant: line.into(), next: None, worker, needs })
+        let closest =
+            self.vacancies.closest(needs, counted, |name| self.reservations.on(name).is_none() && suits(name));
+        closest.map(|closest| Bid::ReserveForScript { line, closest })
     }
 
     /// The pace from which a worker is not to get it. Only the tasks of an array can be taken to be alike.
@@ -138,7 +148,16 @@ impl Board {
             worker.held = worker.held + run.needs;
             worker.held_counted += &self.scripts.lines.all[&run.line].shape.counted;
             self.changed_workers.push(run.worker);
+            self.book(id);
         }
+    }
+
+    /// Enters a run that has room in its worker's timetable.
+    fn book(&mut self, id: ScriptId) {
+        let Scripts { table, placed, lines, backfill, .. } = &mut self.scripts;
+        let (run, start_ms) = (&placed[&id], table.script(id).started_ms.unwrap_or(self.now.wall_ms));
+        let room = Room::new(run.needs, &lines.all[&run.line].shape.counted);
+        backfill.timetables.entry(run.worker).or_default().book(id, end_ms(start_ms, table.time_limit(id)), room);
     }
 
     pub(super) fn free_room(&mut self, id: ScriptId) {
@@ -149,7 +168,8 @@ impl Board {
             worker.held = worker.held - run.needs;
             worker.held_counted -= &self.scripts.lines.all[&run.line].shape.counted;
             self.changed_workers.push(name);
-            self.lift_reservation(name);
+            self.scripts.backfill.timetables.entry(name).or_default().strike_off(id);
+            self.review_reservations(name);
             if was_preempted {
                 self.note_evicted(name);
             }

@@ -11,6 +11,7 @@ use pactfs_job_api::scripts::{ScriptEnding, ScriptId, ScriptRunId, ScriptState};
 use pactfs_types::NodeName;
 use tokio::sync::Notify;
 
+use super::gaps::Backfill;
 use crate::scripts::events::BodyPlace;
 use crate::scripts::lines::{LineId, Lines};
 use crate::scripts::table::ScriptTable;
@@ -26,6 +27,7 @@ pub(crate) struct Scripts {
     pub deliveries: Vec<Delivery>,
     pub(super) is_loaded: bool,
     pub(super) lines: Lines,
+    pub(super) backfill: Backfill,
     pub(super) placed: BTreeMap<ScriptId, PlacedRun>,
     pub(super) by_worker: BTreeSet<(NodeName, ScriptId)>,
     /// The placed runs whose start or end may be yet to commit.

@@ -112,6 +112,14 @@ impl Vacancies {
         counted.is_empty().then(|| self.admitting(needs)).into_iter().flatten().chain(equipped)
     }
 
+    /// Those that would start such a task at once, the fullest first.
+    pub fn holding(&self, needs: Resources) -> impl Iterator<Item = NodeName> {
+        let enough_cores = self.by_cores.range(i64::from(needs.cores)..);
+        enough_cores.flat_map(move |(_, equals)| {
+            equals.iter().take_while(move |(memory, _)| memory.0 >= needs.memory_bytes).map(|&(_, name)| name)
+        })
+    }
+
     /// Returns the suitable worker that comes closest to having room for such a task.
     pub fn closest(&self, needs: Resources, counted: &Counted, suits: impl Fn(NodeName) -> bool) -> Option<NodeName> {
         if !counted.is_empty() {

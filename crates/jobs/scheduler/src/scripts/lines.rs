@@ -3,6 +3,7 @@
 //! A *line* has one user's ready scripts of one queue and about one size, in the order of their ids. Lines compete for room as
 //! jobs do, so the cost of placing a script does not grow with the number that wait, and a wide one holds up no narrow one.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(crate) struct Line {
     pub user: String,
     pub shape: Shape,
     pub ready: BTreeSet<ScriptId>,
+    /// Those of them that have a time limit.
+    by_limit: BTreeSet<(Duration, Reverse<ScriptId>)>,
 }
 
 #[derive(Default)]
@@ -35,7 +38,8 @@ pub(crate) struct Lines {
     pub changed: BTreeSet<LineId>,
     by_key: FxHashMap<(String, Shape), LineId>,
     made: u64,
-    line_of_ready: FxHashMap<ScriptId, LineId>,
+    /// Each with the time limit under which it is filed.
+    line_of_ready: FxHashMap<ScriptId, (LineId, Option<Duration>)>,
     throttles: FxHashMap<ScriptId, Throttle>,
     alarms: BTreeSet<(Instant, ScriptId)>,
     with_alarms: FxHashSet<ScriptId>,
@@ -49,12 +53,19 @@ struct Throttle {
     waiting: BTreeSet<ScriptId>,
 }
 
+impl Line {
+    /// The oldest of the scripts whose limit is the longest that is within `time`.
+    pub fn longest_within(&self, time: Duration) -> Option<ScriptId> {
+        self.by_limit.range(..=(time, Reverse(ScriptId(0)))).next_back().map(|&(_, Reverse(id))| id)
+    }
+}
+
 impl Lines {
     pub fn line_for(&mut self, ScriptSubmission { submitter, spec, .. }: &ScriptSubmission) -> LineId {
         let id = *self.by_key.entry((submitter.name.clone(), Shape::of(spec))).or_insert_with_key(|(user, shape)| {
             self.made += 1;
-            self.all
-                .insert(LineId(self.made), Line { user: user.clone(), shape: shape.clone(), ready: BTreeSet::new() });
+            let (ready, by_limit) = Default::default();
+            self.all.insert(LineId(self.made), Line { user: user.clone(), shape: shape.clone(), ready, by_limit });
             LineId(self.made)
         });
         self.changed.insert(id);
@@ -66,13 +77,15 @@ impl Lines {
     }
 
     pub fn line_of_ready(&self, id: ScriptId) -> Option<LineId> {
-        self.line_of_ready.get(&id).copied()
+        self.line_of_ready.get(&id).map(|&(line, _)| line)
     }
 
     /// Takes a script out of its line, if it is in one.
     pub fn take(&mut self, id: ScriptId) {
-        if let Some(line) = self.line_of_ready.remove(&id) {
-            self.all.get_mut(&line).expect("it is not empty").ready.remove(&id);
+        if let Some((line, limit)) = self.line_of_ready.remove(&id) {
+            let Line { ready, by_limit, .. } = self.all.get_mut(&line).expect("it is not empty");
+            ready.remove(&id);
+            limit.inspect(|&limit| _ = by_limit.remove(&(limit, Reverse(id))));
             self.changed.insert(line);
         }
     }
@@ -103,7 +116,7 @@ impl Lines {
             }
         }
         if is_ready && !is_placed {
-            self.add(submission, id)
+            self.add(table, id)
         } else {
             self.take(id)
         }
@@ -111,14 +124,17 @@ impl Lines {
             let throttle = self.throttles.get_mut(&submission.id).expect("it has one waiting");
             throttle.waiting.remove(&next);
             throttle.admitted.insert(next);
-            self.add(submission, next);
+            self.add(table, next);
         }
     }
 
-    fn add(&mut self, submission: &ScriptSubmission, id: ScriptId) {
-        let line = self.line_for(submission);
-        self.all.get_mut(&line).expect("just found").ready.insert(id);
-        self.line_of_ready.insert(id, line);
+    fn add(&mut self, table: &ScriptTable, id: ScriptId) {
+        self.take(id);
+        let (line, limit) = (self.line_for(table.submission(id)), table.time_limit(id));
+        let Line { ready, by_limit, .. } = self.all.get_mut(&line).expect("just found");
+        ready.insert(id);
+        by_limit.extend(limit.map(|limit| (limit, Reverse(id))));
+        self.line_of_ready.insert(id, (line, limit));
     }
 
     /// A script that is due to be refiled. It may have been archived meanwhile.

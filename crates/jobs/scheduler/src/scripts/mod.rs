@@ -16,6 +16,7 @@
 //! | `selection` | filters |
 //! | `requests` | turning a user's request into an event, or refusing it |
 //! | `lines` | the scripts that could start now, in order |
+//! | `timetable` | by when a worker's scripts must have ended |
 
 mod answers;
 pub(crate) mod compaction;
@@ -28,3 +29,4 @@ pub(crate) mod script;
 pub(crate) mod selection;
 pub(crate) mod shape;
 pub(crate) mod table;
+pub(crate) mod timetable;

@@ -9,7 +9,7 @@ use serde::Serialize;
 pub(crate) struct Shape {
     pub queue: String,
     pub counted: Counted,
-    cores: u32,
+    pub cores: u32,
     memory_magnitude: Option<u32>,
     excluded: Vec<NodeName>,
     only_on: Vec<NodeName>,

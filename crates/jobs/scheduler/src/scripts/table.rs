@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pactfs_job_api::ScriptCounts;
 use pactfs_job_api::scripts::{
@@ -94,6 +95,10 @@ impl ScriptTable {
 
     pub fn submission(&self, id: ScriptId) -> &Arc<ScriptSubmission> {
         &self.submissions[&self.script(id).submission].submission
+    }
+
+    pub fn time_limit(&self, id: ScriptId) -> Option<Duration> {
+        self.submission(id).spec.time_limit
     }
 
     pub(super) fn awaited(&self, id: ScriptId) -> &Awaited {

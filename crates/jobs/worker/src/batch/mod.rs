@@ -9,6 +9,7 @@
 //! | `runner` | what all runs share, and one run from its order to its report |
 //! | `everyday`, `atomic` | an ordinary run, and one that is one transaction |
 //! | `process` | a run's folder, environment, mount and process |
+//! | `cpus` | which of the machine's CPUs it runs on |
 //! | `own_logs` | the logs that an atomic run writes within its transaction |
 //! | `trouble` | errors that its commands have met |
 //! | `home` | results that it has left in its temporary home |
@@ -17,6 +18,7 @@
 
 mod alarms;
 mod atomic;
+mod cpus;
 mod everyday;
 mod home;
 pub(crate) mod link;

@@ -22,6 +22,7 @@ use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::alarms;
+use super::cpus::HeldCpus;
 use super::socket::{RunRights, RunSocket};
 use super::trouble::CommandTrouble;
 use crate::context::{Processes, WorkerContext};
@@ -58,6 +59,7 @@ pub(super) struct PreparedRun {
     pub trouble: Arc<CommandTrouble>,
     writeback: Arc<WritebackCheck>,
     devices: Arc<HeldDevices>,
+    cpus: HeldCpus,
     script: PathBuf,
     fence: String,
     socket: RunSocket,
@@ -73,6 +75,7 @@ impl PreparedRun {
         run: Arc<ScriptRun>,
         client: Client,
         scheduler: ScriptClient,
+        cpus: HeldCpus,
     ) -> AttemptResult<Self> {
         let (host, id, content) = (context.host.clone(), run.id(), run.body.script.clone());
         let watcher = processes.clone();
@@ -113,6 +116,7 @@ impl PreparedRun {
             trouble,
             writeback,
             devices,
+            cpus,
             script,
             fence,
             socket,
@@ -183,6 +187,7 @@ impl PreparedRun {
             site: self.site.to_string(),
             folder: spec.folder.clone(),
             umask: body.umask,
+            cpus: self.cpus.numbers.clone(),
             logs,
             empties_logs: !spec.append,
             is_atomic: spec.atomic,

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use super::cpus::Cpus;
 use super::process::PreparedRun;
 use super::{atomic, everyday};
 use crate::context::{Processes, WorkerContext};
@@ -30,6 +31,7 @@ pub(crate) struct ScriptRunner {
     /// With the worker's own rights.
     client: Client,
     link: Arc<SchedulerLink>,
+    cpus: Arc<Cpus>,
     /// By user, each with the time at which it was last wanted.
     folders: FxHashMap<String, (UserFolder, pactfs_host::Instant)>,
 }
@@ -47,6 +49,7 @@ impl ScriptRunner {
             processes,
             client: client(),
             link: Arc::new(link()),
+            cpus: Arc::new(Cpus::of_this_process()),
             folders: FxHashMap::default(),
         })
     }
@@ -66,13 +69,14 @@ impl ScriptRunner {
         let (folder, client) = (kept.0.clone(), self.client.acting_on(run.warrant.clone()).following_its_locks());
         let scheduler = ScriptClient::for_run(host, self.link.clone(), run.warrant.clone());
         let (id, cores) = (run.id(), run.status.spec.needs.cores);
+        let cpus = self.cpus.take(cores, host.random());
         self.context.held_scripts.hold(id, cores, |ordered| {
             host.spawn(async move {
                 let mut ending = ScriptEnding::default();
                 let running = async {
                     let folder = user_folder(&context, &processes, &folder, &run).await?;
                     let prepared =
-                        PreparedRun::new(&context, processes, folder, run, client.clone(), scheduler).await?;
+                        PreparedRun::new(&context, processes, folder, run, client.clone(), scheduler, cpus).await?;
                     run_to_end(&prepared, ordered, &mut ending).await
                 };
                 // The scheduler has reserved these slots. Taking them only keeps tasks waiting, so the run does not wait.

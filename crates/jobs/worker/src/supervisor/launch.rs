@@ -13,6 +13,7 @@ use std::process::Command;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Gid, Pid, Resource, Rlimit, Uid};
+use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 
 use super::cgroup::Cgroup;
@@ -89,6 +90,8 @@ pub(crate) struct BatchStart {
     pub site: String,
     pub folder: String,
     pub umask: u32,
+    /// Its affinity.
+    pub cpus: Vec<usize>,
     /// Files that take the place of the stdout and the stderr that it is given.
     pub logs: Option<[String; 2]>,
     pub empties_logs: bool,
@@ -297,6 +300,10 @@ impl BatchStart {
 
     fn enter(&self, is_unprivileged: bool) -> Result<(), String> {
         rustix::process::umask(Mode::from_bits_truncate(self.umask));
+        let mut cpus = CpuSet::new();
+        self.cpus.iter().for_each(|&cpu| cpus.set(cpu));
+        // It fails if none of them is left to us, and the script then runs wherever its worker does.
+        _ = rustix::thread::sched_setaffinity(None, &cpus);
         if is_unprivileged {
             show_owner_of_top(self.site.as_ref());
         }

@@ -119,3 +119,19 @@ fn the_commands_replace_only_themselves() {
     cluster.try_sh("mkdir real; echo slurm > real/sinfo; pactfs slurm-commands real").failed(1, "real/sinfo exists");
     assert_eq!(cluster.sh("cat real/*"), "slurm\n");
 }
+
+#[test]
+fn a_script_has_as_many_cpus_as_it_asked_for() {
+    let Some(login) = Login::new() else { return };
+    let all: u32 = login.sh("env -u OMP_NUM_THREADS nproc").trim().parse().unwrap();
+    let seen = login.sh("for c in 1 3; do sbatch -QW -c $c -o cpus --wrap 'srun nproc'; cat cpus; done");
+    assert_eq!(seen, format!("1\n{}\n", all.min(3)));
+}
+
+#[test]
+fn flags_that_change_nothing_are_accepted() {
+    let Some(login) = Login::new() else { return };
+    login.sh("sbatch -QW --wckey=submitit --nice=0 -m block --spread-job --wrap 'srun --cpu-bind=cores true'");
+    assert_eq!(login.sh("squeue --noconvert -h -t all -o %T"), "COMPLETED\n");
+    login.try_sh("sbatch --nice=5 --wrap true").failed(1, "--nice");
+}

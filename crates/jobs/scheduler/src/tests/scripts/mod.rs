@@ -1,6 +1,7 @@
 //! Batch scripts, on a board whose log is in memory and whose workers are models.
 
 mod archiving;
+mod backfill;
 mod beside_jobs;
 mod faults;
 mod ordering;

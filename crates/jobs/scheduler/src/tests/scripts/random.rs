@@ -1,5 +1,7 @@
 //! Seeded interleavings of submissions, cancellations, failovers, restarts and lost messages.
 
+use std::time::Duration;
+
 use pactfs_job_api::Resources;
 use pactfs_job_api::queues::Queue;
 use rand::prelude::*;
@@ -17,7 +19,8 @@ fn some_spec(random: &mut StdRng, other: &str) -> ScriptSpec {
         _ => spec(),
     };
     let needs = Resources { cores: random.random_range(1..=2), memory_bytes: 0 };
-    ScriptSpec { needs, requeue: random.random(), kill_on_invalid_dependency: true, ..base }
+    let time_limit = random.random_bool(0.7).then(|| Duration::from_secs(random.random_range(1..1000)));
+    ScriptSpec { needs, time_limit, requeue: random.random(), kill_on_invalid_dependency: true, ..base }
 }
 
 fn end_some(site: &mut Site, nth: usize, random: &mut StdRng) {

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pactfs_job_api::Resources;
 use pactfs_job_api::job::Term;
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, SchedulerTimeouts};
 use pactfs_job_api::queues::DEFAULT_QUEUE;
 use pactfs_job_api::record::{decode, encode};
 pub use pactfs_job_api::scripts::ScriptState::*;
 pub use pactfs_job_api::scripts::*;
+use pactfs_job_api::{Counted, Resources};
 use pactfs_types::{Identity, NodeName, Result, Role};
 
 use crate::board::Board;
@@ -37,6 +37,7 @@ pub struct ModelWorker {
     pub held: BTreeMap<ScriptRunId, Option<ScriptEnding>>,
     pub stopped: BTreeSet<ScriptRunId>,
     pub enrolment: Option<Enrolment>,
+    pub counted: Counted,
     cores: u32,
     process: u64,
     received: u64,
@@ -66,8 +67,17 @@ pub fn ending(verdict: ScriptVerdict) -> ScriptEnding {
 impl Site {
     pub fn new(cores: &[u32]) -> Self {
         let worker = |(nth, &cores)| {
-            let (held, stopped, enrolment, process, received) = Default::default();
-            ModelWorker { name: format!("w{nth}").parse().unwrap(), held, stopped, enrolment, cores, process, received }
+            let (held, stopped, enrolment, counted, process, received) = Default::default();
+            ModelWorker {
+                name: format!("w{nth}").parse().unwrap(),
+                counted,
+                held,
+                stopped,
+                enrolment,
+                cores,
+                process,
+                received,
+            }
         };
         let (now, begun, archived, unheard, log, serial) = Default::default();
         let (board, checkpoint) =
@@ -168,7 +178,7 @@ impl Site {
 
     pub fn enrol(&mut self, nth: usize) {
         let ModelWorker { name, cores, process, .. } = self.workers[nth];
-        let (term_seen, held, held_runs, lines, counted) = Default::default();
+        let (term_seen, held, held_runs, lines) = Default::default();
         let enrol = Enrol {
             worker: name,
             enrol_id: EnrolId { process, number: self.next_serial() },
@@ -180,7 +190,7 @@ impl Site {
             held,
             held_runs,
             lines,
-            counted,
+            counted: self.workers[nth].counted.clone(),
         };
         (self.workers[nth].enrolment, self.workers[nth].received) = (Some(self.step(|board| board.enrol(enrol))), 0);
     }
