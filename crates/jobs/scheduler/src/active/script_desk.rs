@@ -1,6 +1,7 @@
 //! What the requests about scripts share with the task that writes their log.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pactfs_job_api::scripts::ScriptAction;
@@ -12,6 +13,7 @@ use tokio::sync::{Semaphore, SetOnce, oneshot};
 use crate::board::queue_passes::QueuePass;
 use crate::scripts::events::BodyPlace;
 use crate::scripts::history::HistoryIndex;
+use crate::scripts::history_pages::SegmentPages;
 use crate::scripts::requests::CheckedSpec;
 use crate::scripts::selection::Selection;
 
@@ -28,8 +30,10 @@ pub(crate) struct ScriptDesk {
     pub trouble: Mutex<Option<Error>>,
     pub bodies: Mutex<BodyCache>,
     pub history: Mutex<HistoryIndex>,
-    /// By segment of the history: its size when it was last read, and the sorted hashes of the names in it.
-    pub names_in_history: Mutex<BTreeMap<u64, (u64, Vec<u32>)>>,
+    /// By segment of the history.
+    pub history_pages: Mutex<BTreeMap<u64, Arc<SegmentPages>>>,
+    /// Held while one of those is loaded or extended.
+    pub indexing: tokio::sync::Mutex<()>,
     pub history_readers: Semaphore,
 }
 
@@ -57,9 +61,9 @@ pub(crate) struct BodyCache {
 
 impl ScriptDesk {
     pub fn new() -> Self {
-        let (loaded, changes, trouble, bodies, history, names_in_history) = Default::default();
+        let (loaded, changes, trouble, bodies, history, history_pages, indexing) = Default::default();
         let history_readers = Semaphore::new(SEGMENTS_READ_AT_ONCE);
-        Self { loaded, changes, trouble, bodies, history, names_in_history, history_readers }
+        Self { loaded, changes, trouble, bodies, history, history_pages, indexing, history_readers }
     }
 
     /// Its refusals leave the outcome unknown, since an earlier copy of the request may be in the log.

@@ -47,6 +47,7 @@ impl Active {
         *self.desk.history.lock() = index;
         self.step(|board| board.load_scripts(table, self.timeouts.worker_grace));
         _ = self.desk.loaded.set(());
+        self.begin_indexing();
         let wake = self.read(|board| board.scripts.wake.clone());
         let (checkpointing, mut checkpointed) = (Arc::new(Mutex::new(())), now(&self.host));
         loop {
@@ -165,12 +166,22 @@ impl Active {
             }
             // In this order, since a listing reads the table first.
             *active.desk.history.lock() = checkpoint.history;
+            active.begin_indexing();
             for some in archived.chunks(1024) {
                 active.step(|board| some.iter().for_each(|&id| board.forget_script(id)));
             }
             active.step(|board| board.scripts.table.move_bodies(&moved.places));
             _ = active.ledger.remove_old_bodies(&moved).await;
             drop(only_one);
+        });
+    }
+
+    fn begin_indexing(self: &Arc<Self>) {
+        let history = self.desk.history.lock().clone();
+        self.spawn(|active| async move {
+            if let Err(error) = active.index_history(&history).await {
+                tracing::warn!(%error, "cannot index the history of scripts");
+            }
         });
     }
 

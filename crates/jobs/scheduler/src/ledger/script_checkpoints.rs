@@ -2,11 +2,12 @@
 //! the history, and removes all that is then no longer needed. So each script is in exactly one of the two.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::record::decode;
+use pactfs_job_api::record::{decode, encode};
 use pactfs_types::Result;
 use pactfs_types::op::{Detail, Op, Removal, WriteAt};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,8 @@ use super::script_log::{LogEnd, ensure_folder, new_file, numbered, numbers_in, r
 use super::{Ledger, absent_as_none, stat};
 use crate::scripts::compaction::{BodyMoves, bodies_to_move};
 use crate::scripts::events::BodyPlace;
-use crate::scripts::history::{HistoryIndex, HistorySegment, HistoryWrite};
+use crate::scripts::history::{HistoryIndex, HistoryWrite};
+use crate::scripts::history_pages::SegmentPages;
 use crate::scripts::table::{ScriptTable, TableCheckpoint};
 
 const BODIES_READ_AT_ONCE: usize = 32;
@@ -92,7 +94,7 @@ impl Ledger {
         let (path, bodies_needed) =
             (&numbered("checkpoints", segment), &BTreeSet::from_iter(bodies.map(|it| it.segment)));
         let is_needed = &|folder, number| match folder {
-            "history" => number >= checkpoint.history.first_number(),
+            "history" | "pages" => number >= checkpoint.history.first_number(),
             _ => number >= segment || (folder == "bodies" && bodies_needed.contains(&number)),
         };
         self.transact(&self.client, |txn| async move {
@@ -100,7 +102,7 @@ impl Ledger {
                 return Ok(());
             }
             let mut change = txn.change().await?;
-            for folder in ["log", "bodies", "checkpoints", "history"] {
+            for folder in ["log", "bodies", "checkpoints", "history", "pages"] {
                 change.push(ensure_folder(scripts_path(&format!("private/{folder}")), 0o700));
                 // Outside the transaction, which would otherwise conflict with the start of the next segment.
                 let unneeded = numbers_in(&self.client, folder).await?.into_iter().filter(|&it| !is_needed(folder, it));
@@ -126,9 +128,33 @@ impl Ledger {
         .await
     }
 
-    /// Empty if it has just been pruned.
-    pub async fn history_segment(&self, segment: &HistorySegment) -> Result<Bytes> {
-        let read = self.client.read_range(&numbered("history", segment.number), 0, segment.bytes).await;
+    /// Empty if the segment has just been pruned.
+    pub async fn history_records(&self, segment: u64, range: Range<u64>) -> Result<Bytes> {
+        let read = self.client.read_range(&numbered("history", segment), range.start, range.end - range.start).await;
         Ok(absent_as_none(read)?.unwrap_or_default())
+    }
+
+    /// In order.
+    pub async fn indexed_segments(&self) -> Result<Vec<u64>> {
+        numbers_in(&self.client, "pages").await
+    }
+
+    pub async fn history_pages(&self, segment: u64) -> Result<SegmentPages> {
+        decode(&self.client.read(&numbered("pages", segment)).await?)
+    }
+
+    /// Does nothing if they are there already.
+    pub async fn store_history_pages(&self, segment: u64, pages: &SegmentPages) -> Result<()> {
+        let (path, record) = (&numbered("pages", segment), &encode(pages));
+        self.transact(&self.client, |txn| async move {
+            if let [Some(_)] = self.look(&txn, [stat(path.clone())]).await? {
+                return Ok(());
+            }
+            let mut change = txn.change().await?;
+            change.extend([ensure_folder(scripts_path("private/pages"), 0o700), new_file(path.clone())]);
+            change.write(path, WriteAt::Offset(0), record.clone()).await?;
+            change.commit().await.map(drop)
+        })
+        .await
     }
 }

@@ -9,6 +9,7 @@
 //!         bodies/SEGMENT        the scripts and environments that were submitted in that segment, end to end
 //!         checkpoints/SEGMENT   the table as it was before that segment, which replaces all earlier ones
 //!         history/NUMBER        the statuses of archived scripts
+//!         pages/NUMBER          the index of that part of the history, once it is full
 //! ```
 //!
 //! A note needs no datanode, so scripts start, end and are cancelled at the namenodes' pace, and even when the datanodes are full.

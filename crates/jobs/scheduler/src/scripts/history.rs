@@ -71,29 +71,31 @@ impl HistoryIndex {
     }
 
     fn segment_for(&mut self, script: &ScriptStatus, span_ms: u64) -> &mut HistorySegment {
-        let (first_id, at_ms) = (script.reference().id, script.ended_ms.unwrap_or_default());
+        let at_ms = script.ended_ms.unwrap_or_default();
         let is_full =
             |last: &HistorySegment| last.bytes >= SEGMENT_BYTES || at_ms.abs_diff(*last.ended_ms.start()) > span_ms;
         if self.segments.back().is_none_or(is_full) {
-            let (ids, first_submitted_ms, ended_ms) = (first_id..=script.id, script.submitted_ms, at_ms..=at_ms);
-            self.segments.push_back(HistorySegment {
-                number: self.next_number,
-                bytes: 0,
-                ids,
-                first_submitted_ms,
-                ended_ms,
-            });
+            self.segments.push_back(HistorySegment::beginning_with(script, self.next_number));
             self.next_number += 1;
         }
         let last = self.segments.back_mut().expect("just added");
-        last.ids = first_id.min(*last.ids.start())..=script.id.max(*last.ids.end());
-        last.ended_ms = *last.ended_ms.start()..=at_ms.max(*last.ended_ms.end());
-        last.first_submitted_ms = last.first_submitted_ms.min(script.submitted_ms);
+        last.widen_to(script);
         last
     }
 }
 
 impl HistorySegment {
+    pub(super) fn beginning_with(script: &ScriptStatus, number: u64) -> Self {
+        let (ids, at_ms) = (script.reference().id..=script.id, script.ended_ms.unwrap_or_default());
+        Self { number, bytes: 0, ids, first_submitted_ms: script.submitted_ms, ended_ms: at_ms..=at_ms }
+    }
+
+    pub(super) fn widen_to(&mut self, script: &ScriptStatus) {
+        self.ids = script.reference().id.min(*self.ids.start())..=script.id.max(*self.ids.end());
+        self.ended_ms = *self.ended_ms.start()..=script.ended_ms.unwrap_or_default().max(*self.ended_ms.end());
+        self.first_submitted_ms = self.first_submitted_ms.min(script.submitted_ms);
+    }
+
     /// The filter's ids must be sorted.
     pub fn may_have(&self, filter: &ScriptFilter) -> bool {
         let nearest = filter.ids.get(filter.ids.partition_point(|reference| reference.id < *self.ids.start()));
@@ -103,15 +105,16 @@ impl HistorySegment {
     }
 }
 
-pub(crate) fn statuses_in(mut segment: &[u8]) -> Result<Vec<ScriptStatus>> {
-    let mut statuses = Vec::new();
-    while !segment.is_empty() {
-        let split = segment
-            .split_first_chunk()
-            .and_then(|(bytes, rest)| rest.split_at_checked(u32::from_le_bytes(*bytes) as usize));
-        let record;
-        (record, segment) = split.ok_or_else(|| Error::corrupt("a segment of the history of scripts is cut short"))?;
-        statuses.push(decode(record)?);
-    }
-    Ok(statuses)
+pub(crate) fn statuses_in(mut records: &[u8]) -> Result<Vec<ScriptStatus>> {
+    std::iter::from_fn(|| (!records.is_empty()).then(|| take_status(&mut records))).collect()
+}
+
+/// Decodes the first of the records, and leaves the rest.
+pub(super) fn take_status(records: &mut &[u8]) -> Result<ScriptStatus> {
+    let split = records
+        .split_first_chunk()
+        .and_then(|(bytes, rest)| rest.split_at_checked(u32::from_le_bytes(*bytes) as usize));
+    let record;
+    (record, *records) = split.ok_or_else(|| Error::corrupt("a segment of the history of scripts is cut short"))?;
+    decode(record)
 }

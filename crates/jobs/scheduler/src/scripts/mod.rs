@@ -11,7 +11,8 @@
 //! | `shape` | what a script asks of a worker |
 //! | `dependencies` | what a submission waits for |
 //! | `table`, with `answers` | all scripts that have not been archived, and checkpoints of them |
-//! | `history` | the scripts that have been archived |
+//! | `lookup` | finding those by user and name |
+//! | `history`, with `history_pages` | the scripts that have been archived, and finding those |
 //! | `compaction` | which bodies to move, so that ended scripts' can be freed |
 //! | `selection` | filters |
 //! | `requests` | turning a user's request into an event, or refusing it |
@@ -23,7 +24,9 @@ pub(crate) mod compaction;
 mod dependencies;
 pub(crate) mod events;
 pub(crate) mod history;
+pub(crate) mod history_pages;
 pub(crate) mod lines;
+mod lookup;
 pub(crate) mod requests;
 pub(crate) mod script;
 pub(crate) mod selection;

@@ -120,8 +120,8 @@ impl<'a> Admission<'a> {
 
     /// What a singleton waits for. The last alone would not do, since that may be cancelled.
     fn namesakes(&mut self, submitter: &Identity, name: &str) -> Vec<Dependency> {
-        self.looks += self.table.len() as u64;
-        let earlier = self.table.unended_submissions().chain(&self.submitted);
+        let earlier = self.table.unended_submissions(Some(&submitter.name), Some(name)).chain(&self.submitted);
+        let earlier = earlier.inspect(|_| self.looks += 1);
         let namesakes = earlier.filter(|it| it.submitter.name == submitter.name && it.spec.name == name);
         namesakes.map(|it| Dependency { condition: Condition::AfterAny, on: it.id.into() }).collect()
     }

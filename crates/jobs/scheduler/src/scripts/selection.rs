@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use pactfs_job_api::scripts::{ScriptFilter, ScriptId, ScriptRef, ScriptStatus};
 
+use super::lookup::headings;
 use super::table::{ScriptTable, is_old};
 
 /// A filter whose lists are sorted, since they may be long.
@@ -34,16 +35,17 @@ impl Selection {
             && script.ended_ms.is_none_or(|at_ms| Some(at_ms) >= *since_ms && (*history || !is_old(at_ms, self.now_ms)))
     }
 
-    /// The scripts in the table that have one of its ids, in order from `from`.
+    /// The scripts in the table that it may admit, in order from `from`.
     pub fn candidates<'a>(
         &self,
         table: &'a ScriptTable,
         mut from: ScriptId,
     ) -> impl Iterator<Item = ScriptId> + use<'a> {
         let named = self.filter.ids.iter().filter_map(|&reference| table.resolve(reference));
-        let all = self.filter.ids.is_empty().then_some(ScriptId(0)..ScriptId(u64::MAX));
-        let ranges = BTreeSet::from_iter(named.chain(all).map(|range| (range.start, range.end)));
-        ranges.into_iter().flat_map(move |(start, end)| {
+        let named = BTreeSet::from_iter(named.map(|range| (range.start, range.end)));
+        let found = self.filter.ids.is_empty().then(|| table.submissions_under(headings(&self.filter), from));
+        let found = found.into_iter().flatten().map(|submission| (submission.id, submission.range().end));
+        named.into_iter().chain(found).flat_map(move |(start, end)| {
             let unseen = start.max(from)..end.max(from);
             from = unseen.end;
             table.scripts.range(unseen).map(|(&id, _)| id)

@@ -18,6 +18,7 @@ use super::answers::Answers;
 use super::compaction::BodyMoves;
 use super::dependencies::{Awaited, Milestones};
 use super::events::{BodyPlace, RunGrant, ScriptBatch, ScriptEvent, ScriptSubmission};
+use super::lookup::{self, Heading, Lookup, Phase};
 use super::script::ScriptRecord;
 
 /// Beyond this, ended scripts are archived before [`MIN_JOB_AGE`].
@@ -31,6 +32,7 @@ const USER_ENDED_WEIGHT_MAX: u64 = 50_000;
 pub(crate) struct ScriptTable {
     pub(super) scripts: BTreeMap<ScriptId, ScriptRecord>,
     submissions: BTreeMap<ScriptId, SubmissionProgress>,
+    lookup: Lookup,
     pub last_id: ScriptId,
     pub counts: ScriptCounts,
     answers: Answers,
@@ -123,12 +125,27 @@ impl ScriptTable {
         self.scripts.iter().filter(|(_, script)| !script.state.is_final()).map(|(&id, _)| id)
     }
 
-    pub(super) fn unended_submissions(&self) -> impl Iterator<Item = &Arc<ScriptSubmission>> {
-        self.submissions.values().filter(|it| it.ended < it.submission.count()).map(|it| &it.submission)
+    /// It may give others too.
+    pub(super) fn unended_submissions(
+        &self,
+        user: Option<&str>,
+        name: Option<&str>,
+    ) -> impl Iterator<Item = &Arc<ScriptSubmission>> + use<'_> {
+        self.submissions_under(lookup::unended(user, name), ScriptId(0))
+    }
+
+    /// In order, from the one that has the script `from`.
+    pub(super) fn submissions_under(
+        &self,
+        headings: Vec<Heading>,
+        from: ScriptId,
+    ) -> impl Iterator<Item = &Arc<ScriptSubmission>> {
+        let first = self.submissions.range(..=from).next_back().map_or(from, |(&id, _)| id);
+        self.lookup.submissions(headings, first).map(|id| &self.submissions[&id].submission)
     }
 
     pub fn has_work_in(&self, queue: &str) -> bool {
-        self.unended_submissions().any(|submission| submission.spec.queue == queue)
+        self.unended_submissions(None, None).any(|submission| submission.spec.queue == queue)
     }
 
     pub fn latest_ended(&self) -> impl Iterator<Item = ScriptId> {
@@ -223,6 +240,7 @@ impl ScriptTable {
     fn add_submission(&mut self, progress: SubmissionProgress) {
         let id = progress.submission.id;
         self.dependents.extend(progress.awaited.undecided().into_iter().map(|dependency| (dependency, id)));
+        self.lookup.add(&progress.submission, progress.phase());
         self.submissions.insert(id, progress);
     }
 
@@ -261,7 +279,7 @@ impl ScriptTable {
 
         let reached = script.milestones();
         let progress = self.submissions.get_mut(&script.submission).expect("it outlasts its scripts");
-        let submission = progress.submission.clone();
+        let (submission, former_phase) = (progress.submission.clone(), progress.phase());
         progress.begun += u32::from(reached.has_begun && !had_begun);
         progress.has_failed |= reached.has_failed;
         if reached.has_ended {
@@ -277,6 +295,10 @@ impl ScriptTable {
             if backlog.weight == 0 {
                 self.backlogs.remove(&submission.submitter);
             }
+        }
+        if progress.phase() != former_phase {
+            self.lookup.remove(&submission, former_phase);
+            self.lookup.add(&submission, progress.phase());
         }
         let as_task = submission.task(id).map(|task| ScriptRef { id: task.array, index: Some(task.index) });
         for on in [id.into(), submission.id.into()].into_iter().chain(as_task) {
@@ -353,6 +375,7 @@ impl ScriptTable {
         *self.ended_weights.get_mut(&submission.submitter.name).expect("it was counted") -= submission.weight;
         if self.scripts.range(submission.range()).next().is_none() {
             self.submissions.remove(&submission.id);
+            self.lookup.remove(&submission, Phase::Ended);
             for &dependency in &submission.spec.dependencies.list {
                 self.dependents.remove(&(dependency, submission.id));
             }
@@ -361,6 +384,14 @@ impl ScriptTable {
 }
 
 impl SubmissionProgress {
+    fn phase(&self) -> Phase {
+        match (self.begun, self.ended) {
+            (_, ended) if ended == self.submission.count() => Phase::Ended,
+            (0, _) => Phase::Waiting,
+            _ => Phase::Begun,
+        }
+    }
+
     fn move_body(&mut self, moves: &BodyMoves) {
         if let Some(&place) = moves.get(&self.submission.body) {
             Arc::make_mut(&mut self.submission).body = place;

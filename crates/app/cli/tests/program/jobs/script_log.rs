@@ -261,6 +261,12 @@ async fn a_checkpoint_that_is_cut_short_loses_neither_history_nor_a_waiting_scri
     let named =
         ScriptFilter { names: vec!["recording-script-checkpoint-2".into()], history: true, ..ScriptFilter::default() };
     assert_eq!(ada.list(&named).await.unwrap().len(), 100_000);
+    eventually("an index was stored", || !rig.sh("pactfs ls /.pactfs/jobs/scripts/private/pages").is_empty());
+    // A new scheduler loads the stored indexes, and makes one again that it cannot use.
+    rig.sh("echo damaged | pactfs put - /.pactfs/jobs/scripts/private/pages/000000000000");
+    rig.kill(&rig.holder_of("scheduler")).unwrap();
+    let first = ScriptFilter { names: vec!["recording-script-checkpoint-0".into()], own: true, ..named };
+    assert_eq!(ada.list(&first).await.unwrap().len(), 100_000);
     assert_eq!(ada.submit(held, body("")).await, Ok(ScriptId(900_002)));
     ada.act(&only(waiting), ScriptAction::Release).await.unwrap();
     assert_eq!(PlayedWorker::new(&rig).take_run().await.body, body("kept"));

@@ -5,6 +5,7 @@ mod backfill;
 mod beside_jobs;
 mod faults;
 mod ordering;
+mod polling;
 mod random;
 mod site;
 mod slow_workers;
