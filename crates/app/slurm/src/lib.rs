@@ -32,6 +32,8 @@ use anyhow::{Result, bail};
 
 use crate::flags::{Answered, parse};
 pub use crate::login::Login;
+pub use crate::syntax::duration::parse_limit as parse_time_limit;
+pub use crate::syntax::memory::parse as parse_memory;
 
 pub const COMMANDS: [&str; 7] = ["sbatch", "srun", "squeue", "sacct", "scancel", "scontrol", "sinfo"];
 

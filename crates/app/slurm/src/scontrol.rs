@@ -1,4 +1,4 @@
-//! `scontrol`: records of jobs, queues, workers and limits; and holding, releasing and requeueing jobs.
+//! `scontrol`: records of jobs, queues, workers and limits; and holding, releasing and requeueing jobs, and changing their time limits.
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
@@ -24,6 +24,7 @@ const UNKNOWN_JOB: &str = "Invalid job id specified";
 Commands:
   show job [ID] | partition [NAME] | node [NAME] | config | hostnames [LIST]
   hold IDS | release IDS | requeue IDS
+  update JobId=IDS TimeLimit=[+|-]TIME
   write batch_script ID [FILE | -]
   ping | version"
 )]
@@ -77,6 +78,7 @@ pub async fn run(flags: Flags, login: &dyn Login) -> Result<()> {
         ("hold" | "uhold", _) => return act(ids, ScriptAction::Hold, login).await,
         ("release", _) => return act(ids, ScriptAction::Release, login).await,
         ("requeue", _) => return act(ids, ScriptAction::Requeue, login).await,
+        ("update", _) => return update(&flags.command[1..], login).await,
         ("write", "batch_script") => return write_script(rest, login).await,
         ("ping", "") => format!("Slurmctld(primary) at {} is UP", login.scripts()?.overview().await?.scheduler),
         ("version", "") => version(),
@@ -99,6 +101,35 @@ async fn act(ids: &[&str], action: ScriptAction, login: &dyn Login) -> Result<()
     let filter = ScriptFilter { ids: selection::ids(ids)?, ..Default::default() };
     ensure!(login.scripts()?.act(&filter, action).await? > 0, UNKNOWN_JOB);
     Ok(())
+}
+
+/// Each setting is `NAME=VALUE`, but `job 17` will do too.
+async fn update(words: &[String], login: &dyn Login) -> Result<()> {
+    let (mut ids, mut limit, mut words) = (None, None, words.iter());
+    while let Some(word) = words.next() {
+        let setting = word.split_once('=').or_else(|| Some((word, words.next()?)));
+        let (name, value) = setting.with_context(|| format!("{word} has no value; write NAME=VALUE"))?;
+        match &*name.to_lowercase() {
+            "job" | "jobid" => ids = Some(value),
+            "time" | "timelimit" => limit = Some(value.to_owned()),
+            "timelimit+" | "timelimit-" => limit = Some(format!("{}{value}", &name[name.len() - 1..])),
+            _ => bail!("{name} cannot be updated in pactfs; only a job's TimeLimit can"),
+        }
+    }
+    let (ids, limit) = ids.zip(limit).context("write `scontrol update JobId=ID TimeLimit=TIME`")?;
+    let Some(change) = limit.strip_prefix(['+', '-']).filter(|_| limit != "-1") else {
+        return act(&[ids], ScriptAction::Limit(duration::parse_limit(&limit).context("TimeLimit")?), login).await;
+    };
+    let change = duration::parse_limit(change).context("TimeLimit")?.unwrap_or_default();
+    let filter = ScriptFilter { ids: selection::ids(&[ids])?, states: selection::unended(), ..Default::default() };
+    let mut limits = Vec::from_iter(login.scripts()?.list(&filter).await?.iter().map(|it| it.spec.time_limit));
+    limits.dedup();
+    ensure!(!limits.is_empty(), UNKNOWN_JOB);
+    let [Some(former)] = limits[..] else {
+        bail!("{ids} has no one time limit to change by {limit}; give the whole of it")
+    };
+    let changed = if limit.starts_with('+') { former.checked_add(change) } else { former.checked_sub(change) };
+    act(&[ids], ScriptAction::Limit(Some(changed.context("that is more than its whole time limit")?)), login).await
 }
 
 async fn write_script(words: &[&str], login: &dyn Login) -> Result<()> {
@@ -160,17 +191,26 @@ fn free_text(text: &str) -> String {
 }
 
 fn partition(cluster: &SchedulerStatus, queue: &QueueStatus) -> Record {
-    let (workers, settings) = (&cluster.workers, &queue.settings);
+    let (workers, settings) =
+        (Vec::from_iter(cluster.workers.iter().filter(|it| queue.may_use(it.name))), &queue.settings);
+    let time = |seconds: Option<u64>, otherwise: &str| seconds.map_or(otherwise.to_owned(), duration::long);
     let cores: u64 = workers.iter().map(|worker| u64::from(worker.slots)).sum();
     vec![
         format!("PartitionName={}", queue.name),
         format!("AllowGroups={} AllowAccounts=ALL", settings.group.as_deref().unwrap_or("ALL")),
-        format!("Default={} DefaultTime=NONE", if queue.name == DEFAULT_QUEUE { "YES" } else { "NO" }),
-        "MaxNodes=1 MaxTime=UNLIMITED MaxCPUsPerNode=UNLIMITED".into(),
+        format!(
+            "Default={} DefaultTime={}",
+            if queue.name == DEFAULT_QUEUE { "YES" } else { "NO" },
+            time(settings.time_default_s, "NONE")
+        ),
+        format!("MaxNodes=1 MaxTime={} MaxCPUsPerNode=UNLIMITED", time(settings.time_max_s, "UNLIMITED")),
         format!("Nodes={}", or_null(&Vec::from_iter(workers.iter().map(|worker| &*worker.name)).join(","))),
         format!("PriorityTier={}", nodes::priority(cluster, queue)),
         format!("State=UP TotalCPUs={cores} TotalNodes={}", workers.len()),
-        "DefMemPerNode=UNLIMITED MaxMemPerNode=UNLIMITED".into(),
+        format!(
+            "DefMemPerNode=UNLIMITED MaxMemPerNode={}",
+            settings.memory_max_bytes.map_or("UNLIMITED".into(), |bytes| (bytes / memory::MIB).to_string())
+        ),
     ]
 }
 

@@ -12,7 +12,7 @@ use crate::login::Login;
 use crate::report::columns::{Columns, Field, sort};
 use crate::report::nodes::{priority, reason, state};
 use crate::syntax::memory::MIB;
-use crate::syntax::{array, gres};
+use crate::syntax::{array, duration, gres};
 
 struct Line {
     queue: QueueStatus,
@@ -26,8 +26,10 @@ const FIELDS: &[Field<Line>] = &[
     }),
     Field('R', "PartitionName", "PARTITION", |it| it.queue.name.clone()),
     Field('a', "Available", "AVAIL", |_| "up".into()),
-    Field('l', "Time", "TIMELIMIT", |_| "infinite".into()),
-    Field('L', "DefaultTime", "DEFAULTTIME", |_| "n/a".into()),
+    Field('l', "Time", "TIMELIMIT", |it| it.queue.settings.time_max_s.map_or("infinite".into(), duration::short)),
+    Field('L', "DefaultTime", "DEFAULTTIME", |it| {
+        it.queue.settings.time_default_s.map_or("n/a".into(), duration::short)
+    }),
     Field('p', "PriorityTier", "PRIO_TIER", |it| it.priority.to_string()),
     Field('g', "Groups", "GROUPS", |it| it.queue.settings.group.clone().unwrap_or("all".into())),
     Field('s', "Size", "JOB_SIZE", |_| "1".into()),
@@ -133,13 +135,13 @@ pub async fn run(flags: Flags, login: &dyn Login) -> Result<()> {
         flags.states.is_empty() || flags.states.iter().any(is_named)
     });
     let columns = flags.columns(&cluster.queues, &cluster.workers)?;
-    let groups = flags.groups(&columns, &cluster.workers);
     let mut lines = Vec::new();
     for queue in
         cluster.queues.iter().filter(|queue| flags.partition.is_empty() || flags.partition.contains(&queue.name))
     {
         let priority = priority(&cluster, queue);
-        lines.extend(groups.iter().map(|workers| Line { queue: queue.clone(), priority, workers: workers.clone() }));
+        let groups = flags.groups(&columns, cluster.workers.iter().filter(|worker| queue.may_use(worker.name)));
+        lines.extend(groups.into_iter().map(|workers| Line { queue: queue.clone(), priority, workers }));
     }
     // Toil takes the first of those that suit it equally.
     lines.sort_by_key(|line| line.queue.name != DEFAULT_QUEUE);
@@ -165,7 +167,11 @@ impl Flags {
         Columns::by_letters(FIELDS, self.format.as_ref().unwrap_or(&usual))
     }
 
-    fn groups(&self, columns: &Columns<'_, Line>, workers: &[WorkerStatus]) -> Vec<Vec<WorkerStatus>> {
+    fn groups<'a>(
+        &self,
+        columns: &Columns<'_, Line>,
+        workers: impl Iterator<Item = &'a WorkerStatus>,
+    ) -> Vec<Vec<WorkerStatus>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for worker in workers {
             let key = (

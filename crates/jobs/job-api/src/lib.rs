@@ -18,7 +18,7 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | [`spec`], [`submission`] | what a user writes and ships |
+//! | [`spec`] with `glob`, [`submission`] | what a user writes and ships |
 //! | `client`, with `log_follower`, [`kept_logs`] and `cancellation` | what a user can do with jobs |
 //! | `report`, `resources` | what users are told about jobs and workers |
 //! | [`queues`], `counted` | how workers are divided between kinds of work, and GPUs and their like |
@@ -35,6 +35,7 @@ pub mod cancellation;
 mod client;
 mod counted;
 pub mod failpoint;
+mod glob;
 pub mod job;
 pub mod kept_logs;
 pub mod link;

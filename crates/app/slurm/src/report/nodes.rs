@@ -1,4 +1,4 @@
-//! Workers and queues, as Slurm describes nodes and partitions. Every queue may use every worker.
+//! Workers and queues, as Slurm describes nodes and partitions.
 
 use pactfs_job_api::queues::QueueStatus;
 use pactfs_job_api::{SchedulerStatus, WorkerStatus};

@@ -13,7 +13,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pactfs_job_api::scripts::{LOGIN_MOUNTS_VARIABLE, SCRIPT_BYTES_MAX, ScriptBody, ScriptSpec};
+use pactfs_job_api::scripts::{LOGIN_MOUNTS_VARIABLE, SCRIPT_BYTES_MAX, ScriptBody, ScriptSpec, UNLIMITED};
 use pactfs_types::NodeName;
 use rustix::fs::Mode;
 use rustix::process::umask;
@@ -43,7 +43,7 @@ pub async fn run(typed: &[OsString], login: &dyn Login) -> Result<u8> {
     login.check_outside_transaction("submitting a job")?;
     let client = login.scripts()?;
     if needs::wants_whole_worker(&flags) {
-        needs::take_whole_worker(&flags, &mut spec, &client.overview().await?.workers)?;
+        needs::take_whole_worker(&flags, &mut spec, &client.overview().await?)?;
     }
     let id = client.submit(spec, body).await.context("Batch job submission failed")?;
     if flags.parsable || !flags.quiet {
@@ -93,8 +93,9 @@ fn spec(flags: &Flags, here: &Path, needs: Needs) -> Result<ScriptSpec> {
         excluded: workers(&flags.exclude).context("--exclude")?,
         only_on,
         or_on_size: None,
+        memory_max_bytes: 0,
         begin_ms: flags.begin,
-        time_limit: flags.time.flatten(),
+        time_limit: flags.time.map(|limit| limit.unwrap_or(UNLIMITED)),
         warning: flags.signal,
         requeue: !flags.no_requeue,
         atomic: flags.atomic,

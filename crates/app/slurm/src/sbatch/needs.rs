@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use pactfs_job_api::queues::DEFAULT_QUEUE;
 use pactfs_job_api::scripts::{ScriptSpec, WorkerSize};
-use pactfs_job_api::{Resources, WorkerStatus};
+use pactfs_job_api::{Resources, SchedulerStatus, WorkerStatus};
 
 use super::flags::Flags;
 use crate::syntax::gres::GPU;
@@ -66,7 +67,10 @@ pub fn wants_whole_worker(flags: &Flags) -> bool {
 }
 
 /// Ties the job to the commonest size of worker that suits it, and reserves all of such a worker's cores, or memory, or both.
-pub fn take_whole_worker(flags: &Flags, spec: &mut ScriptSpec, workers: &[WorkerStatus]) -> Result<()> {
+pub fn take_whole_worker(flags: &Flags, spec: &mut ScriptSpec, cluster: &SchedulerStatus) -> Result<()> {
+    let name = if spec.queue.is_empty() { DEFAULT_QUEUE } else { &spec.queue };
+    let queue = cluster.queues.iter().find(|queue| queue.name == name);
+    let workers = cluster.workers.iter().filter(|worker| queue.is_none_or(|queue| queue.may_use(worker.name)));
     let mut by_size = BTreeMap::<_, Vec<_>>::new();
     for &WorkerStatus { name, slots, memory_bytes, ref counted, .. } in workers {
         let is_allowed = !spec.excluded.contains(&name) && (spec.only_on.is_empty() || spec.only_on.contains(&name));
@@ -83,9 +87,12 @@ pub fn take_whole_worker(flags: &Flags, spec: &mut ScriptSpec, workers: &[Worker
     spec.only_on = alike.iter().map(|&(name, _)| name).collect();
     if flags.exclusive {
         spec.needs.cores = size.cores;
+        spec.needs.memory_bytes =
+            flags.mem_per_cpu.map_or(spec.needs.memory_bytes, |each| each.saturating_mul(size.cores.into()));
     }
     if flags.mem == Some(0) {
-        spec.needs.memory_bytes = alike.iter().map(|&(_, bytes)| bytes).min().unwrap_or(0);
+        let allowed = queue.and_then(|queue| queue.settings.memory_max_bytes);
+        spec.needs.memory_bytes = alike.iter().map(|&(_, bytes)| bytes).chain(allowed).min().unwrap_or(0);
     }
     Ok(())
 }

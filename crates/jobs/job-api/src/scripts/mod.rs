@@ -28,6 +28,6 @@ pub use run::{
 };
 pub use spec::{
     ARRAY_SIZE_MAX, ArraySpec, Condition, Dependencies, Dependency, SCRIPT_BYTES_MAX, ScriptBody, ScriptId, ScriptRef,
-    ScriptSignal, ScriptSpec, SignalTarget, Warning, WorkerSize,
+    ScriptSignal, ScriptSpec, SignalTarget, UNLIMITED, Warning, WorkerSize,
 };
 pub use status::{ArrayTask, MIN_JOB_AGE, PendingReason, ScriptExit, ScriptFilter, ScriptState, ScriptStatus};

@@ -1,5 +1,7 @@
 //! What users ask the scheduler about scripts. Every request may be repeated.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::spec::{ScriptBody, ScriptId, ScriptRef, ScriptSignal, ScriptSpec};
@@ -50,6 +52,8 @@ pub enum ScriptAction {
     Requeue,
     /// What the scheduler makes of `Signal`. It is kept with the run, and sent again whenever its worker enrols. Since format 7.
     KeptSignal(ScriptSignal),
+    /// Gives it another time limit, or none. Since format 8.
+    Limit(Option<Duration>),
 }
 
 /// Where a listing goes on. Since format 4.

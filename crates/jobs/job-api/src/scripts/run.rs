@@ -50,6 +50,8 @@ pub enum ScriptOrder {
     Signal(ScriptRunId, ScriptSignal, #[serde(with = "pactfs_types::format::Since::<7>")] Option<u64>),
     /// Its warrant has ended. Kill whatever is left of it, and forget it.
     Release(ScriptRunId),
+    /// Its time limit has been changed. It may come twice. Since format 8.
+    Limit(ScriptRunId, Option<Duration>),
 }
 
 /// So many of a run's last signals are kept for a worker that is out of touch.

@@ -15,6 +15,8 @@ use crate::resources::Resources;
 pub const ARRAY_SIZE_MAX: u32 = 100_001;
 /// For a script with its arguments and environment.
 pub const SCRIPT_BYTES_MAX: usize = 4 << 20;
+/// As a submitted time limit, it asks for none. Without one a script gets its queue's default.
+pub const UNLIMITED: Duration = Duration::MAX;
 
 /// Counts from 1, and is never used again. Each task of an array has its own. Since format 4.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,6 +72,9 @@ pub struct ScriptSpec {
     /// A worker of this size will do as well as those of `only_on`, which then are those that were up when it was submitted.
     #[serde(with = "pactfs_types::format::Since::<7>")]
     pub or_on_size: Option<WorkerSize>,
+    /// Its queue's limit, or 0, which the scheduler fills in. It binds a script that reserves no memory.
+    #[serde(with = "pactfs_types::format::Since::<8>")]
+    pub memory_max_bytes: u64,
 }
 
 /// Since format 7.
@@ -170,6 +175,7 @@ impl Default for ScriptSpec {
             excluded: Vec::new(),
             only_on: Vec::new(),
             or_on_size: None,
+            memory_max_bytes: 0,
             begin_ms: None,
             time_limit: None,
             warning: None,

@@ -80,6 +80,8 @@ pub enum PendingReason {
     ReqNodeNotAvail,
     /// It would take its queue past `cores_max`.
     QOSGrpCpuLimit,
+    /// It would take its user past the queue's `cores_each_user`. Since format 8.
+    QOSMaxCpuPerUserLimit,
 }
 
 /// Slurm's `CODE:SIGNAL`. At least one of them is 0. Since format 4.

@@ -2,7 +2,6 @@
 //!
 //! The submitter parses it to find the files to ship, and the scheduler parses the same text again, trusting nobody.
 
-pub(crate) mod glob;
 mod parse;
 
 use std::collections::BTreeMap;
@@ -21,7 +20,7 @@ pub const KEEP_REPLACED: Duration = Duration::from_secs(24 * 3600);
 const KEEP_REPLACED_MAX: Duration = Duration::from_secs(3650 * 24 * 3600);
 use crate::resources::Resources;
 
-pub use crate::spec::glob::Glob;
+pub use crate::glob::Glob;
 
 /// A job's spec, after it has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

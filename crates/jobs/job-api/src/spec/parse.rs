@@ -12,9 +12,9 @@ use toml::Spanned;
 
 use super::{InputFormat, Lines, Mistake, PartitionMethod, Reduce, Spec, StageProgram, glob_parts};
 use crate::counted::Counted;
+use crate::glob::Glob;
 use crate::queues::Queue;
 use crate::resources::Resources;
-use crate::spec::glob::Glob;
 
 const SPEC_BYTES_MAX: usize = 64 << 10;
 const SIZE_BYTES_MAX: u64 = 1_000_000_000_000_000;

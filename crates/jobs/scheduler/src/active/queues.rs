@@ -23,6 +23,9 @@ impl Active {
         self.change_setting(move |active| async move {
             let former = active.read(|board| board.shares.queue(&name).cloned());
             let settings = change.map(|change| former.unwrap_or_default().changed(change)).transpose()?;
+            if settings.as_ref().is_some_and(Queue::has_limits) {
+                active.await_format(Format(8), "a queue's limit of time, memory, users' cores or hosts").await?;
+            }
             if settings.is_none() {
                 active.await_scripts().await?;
                 active.step(|board| board.close_queue(&name))?;

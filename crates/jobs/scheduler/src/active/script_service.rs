@@ -10,7 +10,8 @@ use pactfs_job_api::protocol::Refusal;
 use pactfs_job_api::queues::DEFAULT_QUEUE;
 use pactfs_job_api::record::{decode, encode};
 use pactfs_job_api::scripts::{
-    ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
+    ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
+    ScriptState, UNLIMITED,
 };
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::delegation::Warrant;
@@ -25,6 +26,7 @@ use crate::clock::TICK;
 use crate::lease;
 use crate::ledger::persist;
 use crate::scripts::events::BodyPlace;
+use crate::scripts::queue_limits::{apply_limits, check_time};
 use crate::scripts::requests::{CheckedSpec, check_owner};
 use crate::scripts::selection::Selection;
 use crate::scripts::shape::counted_of;
@@ -76,7 +78,14 @@ impl Active {
                 ScriptResponse::Submitted(ScriptId(id))
             }
             ScriptRequest::Act { filter, action, nonce } => {
-                let change = async { Ok(ScriptChange::Act(select(filter)?, action)) };
+                let change = async {
+                    let which = select(filter)?;
+                    if let ScriptAction::Limit(limit) = action {
+                        self.await_format(Format(8), "changing a time limit").await?;
+                        self.read(|board| check_new_limit(board, &caller, &which, limit))?;
+                    }
+                    Ok(ScriptChange::Act(which, action))
+                };
                 ScriptResponse::Acted(self.commit_change(&caller, nonce, change).await?)
             }
             ScriptRequest::List { filter, page } => self.list_scripts(&caller, select(filter)?, page).await?,
@@ -150,8 +159,9 @@ impl Active {
             false => caller.user().expect("it is a user's key"),
         };
         let (body, counted) = (encode(body), counted_of(&spec)?);
+        let pass = self.step(|board| board.enter_queue(&user, &spec.queue))?;
+        apply_limits(&self.read(|board| board.shares.queue(&spec.queue).cloned()).unwrap_or_default(), &mut spec)?;
         let checked = CheckedSpec::new(spec, body.len())?;
-        let pass = self.step(|board| board.enter_queue(&user, &checked.spec.queue))?;
         self.read(|board| check_fit(board, &checked.spec, &counted))?;
         let deadline = self.host.now() + ARCHIVE_WAIT_MAX;
         while self.read(|board| board.scripts.table.is_crowded_by(&caller.name)) && self.host.now() < deadline {
@@ -187,6 +197,24 @@ impl Active {
     }
 }
 
+/// An administrator may set any limit. Others' scripts were backfilled, or wait, on the strength of a running one's.
+fn check_new_limit(board: &Board, caller: &Identity, which: &Selection, limit: Option<Duration>) -> Result<()> {
+    let table = &board.scripts.table;
+    let scripts = which.candidates(table, ScriptId(0)).map(|id| table.status(id));
+    for script in scripts.filter(|it| caller.role != Role::Admin && it.user == caller.name && which.admits(it)) {
+        let is_longer = limit.unwrap_or(UNLIMITED) > script.spec.time_limit.unwrap_or(UNLIMITED);
+        if is_longer && matches!(script.state, ScriptState::Running | ScriptState::Completing) {
+            let job = script.reference();
+            return Err(Error::denied(format!(
+                "job {job} has started, so only an administrator may give it more time"
+            )));
+        } else if is_longer && let Some(queue) = board.shares.queue(&script.spec.queue) {
+            check_time(queue, &script.spec.queue, limit)?;
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a script that no known worker could hold, unless a larger one may be yet to enrol.
 fn check_fit(board: &Board, spec: &ScriptSpec, counted: &Counted) -> Result<()> {
     let fits = |(&name, (capacity, offered)): (&NodeName, &(Resources, Counted))| {
@@ -194,8 +222,13 @@ fn check_fit(board: &Board, spec: &ScriptSpec, counted: &Counted) -> Result<()> 
             && offered.holds(counted)
             && (spec.only_on.is_empty() || spec.only_on.contains(&name))
     };
-    match board.awaits_workers() || board.fleet.capacities.iter().any(fits) {
+    let large_enough = || board.fleet.capacities.iter().filter(|&worker| fits(worker));
+    match board.awaits_workers() || large_enough().any(|(&name, _)| board.shares.may_use(&spec.queue, name)) {
         true => Ok(()),
+        false if large_enough().next().is_some() => Err(Error::invalid(format!(
+            "Requested node configuration is not available: no worker that suits it is among the --hosts of the queue {}; see sinfo",
+            spec.queue
+        ))),
         false if let Some(name) = spec.only_on.iter().find(|name| !board.fleet.capacities.contains_key(*name)) => {
             Err(Error::invalid(format!("Invalid node name specified: the scheduler knows no worker called {name}")))
         }

@@ -118,7 +118,8 @@ impl Active {
     pub(crate) async fn check_resources(&self, spec: &Spec, lines: &Lines) -> Result<(), Refusal> {
         let mistake = |board: &Board, stage: Stage| {
             let (needs, counted) = (spec.needs(stage), spec.counted(stage));
-            let (closest, offered) = board.fleet.capacities.values().max_by_key(|(it, offered)| {
+            let allowed = board.fleet.capacities.iter().filter(|&(&name, _)| board.shares.may_use(spec.queue(), name));
+            let (closest, offered) = allowed.map(|(_, capacity)| capacity).max_by_key(|(it, offered)| {
                 let found = counted.iter().map(|(kind, count)| offered.of(kind).min(count)).sum::<u32>();
                 (found, it.holds(needs), it.cores.min(needs.cores), it.memory_bytes)
             })?;

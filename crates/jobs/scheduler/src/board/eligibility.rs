@@ -1,6 +1,7 @@
 //! Placement constraints: what a task's next attempt needs, and on which workers it may run, given how its earlier
 //! attempts ended.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pactfs_job_api::job::TaskId;
@@ -34,6 +35,8 @@ pub(super) struct Eligibility<'a> {
     aversion_max: Aversion,
     /// If it may endanger no more workers than it has.
     confined_to: Option<Vec<NodeName>>,
+    /// If its queue has `hosts`.
+    queues_workers: Option<&'a BTreeSet<NodeName>>,
 }
 
 /// A retry waits for the least objectionable kind of worker that there is, busy or not. Otherwise a worker that fails
@@ -65,6 +68,7 @@ impl Board {
             task,
             aversion_max: Aversion::TaskFailedThere,
             confined_to: None,
+            queues_workers: self.shares.workers_for(job.job.id),
         };
         let Some(task) = task else { return eligibility };
         let confined_to = self.confinement(task);
@@ -72,7 +76,7 @@ impl Board {
             let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
             let able =
                 self.fleet.working().filter(|worker| worker.could_run(needs, counted) && is_permitted(worker.name()));
-            for worker in able {
+            for worker in able.filter(|worker| self.shares.may_use(job.job.spec.queue(), worker.name())) {
                 eligibility.aversion_max = eligibility.aversion_max.min(eligibility.aversion(worker.name()));
                 if eligibility.aversion_max == Aversion::None {
                     break;
@@ -99,6 +103,7 @@ impl Board {
         let confined_to = self.confinement(task);
         let is_permitted = |name| confined_to.as_ref().is_none_or(|workers| workers.contains(&name));
         let able = self.fleet.workers.values().filter(|it| it.fits(asked, counted) && is_permitted(it.name()));
+        let able = able.filter(|worker| self.shares.may_use(job.job.spec.queue(), worker.name()));
         let most = able.map(|worker| worker.capacity.memory_bytes).max().unwrap_or_default();
         asked.max(Resources { cores: 1, memory_bytes: task.history.memory_bytes.min(most) })
     }
@@ -142,6 +147,7 @@ impl Eligibility<'_> {
     /// Whether nothing that has happened keeps it from that worker.
     pub fn tolerates(&self, name: NodeName) -> bool {
         !self.job.exclusions.is_resting(name, self.board.now.instant)
+            && self.queues_workers.is_none_or(|workers| workers.contains(&name))
             && self.aversion(name) <= self.aversion_max
             && self.confined_to.as_ref().is_none_or(|workers| workers.contains(&name))
             && !(self.task.is_some_and(|task| task.history.may_kill_workers()) && self.has_other_jobs_killer(name))

@@ -67,21 +67,25 @@ impl Board {
     /// Each with the queue that it makes room for.
     fn choose_victims(&self) -> Vec<(OccupantId, String)> {
         let (mut plan, mut victims) = (None, Vec::new());
-        let mut cores_left = FxHashMap::default();
+        let (mut cores_left, mut users_cores_left) = (FxHashMap::default(), FxHashMap::default());
         for claim in self.shares.preempting_claims().filter(|claim| self.hindrance(claim.claimant).is_none()) {
             let plan = plan.get_or_insert_with(|| Plan::new(self.fleet.healthy(self.now.instant), self.occupants()));
             let cores_left = cores_left.entry(claim.queue).or_insert_with(|| self.shares.cores_left(claim.claimant));
+            let users_cores_left = users_cores_left
+                .entry((claim.queue, claim.user))
+                .or_insert_with(|| self.shares.users_cores_left(claim.claimant));
             for mut demand in self.demands(claim.claimant) {
                 if plan.looks > LOOKS_MAX {
                     return victims;
                 }
-                let wanted = demand.count.min(*cores_left / demand.needs.cores);
+                let wanted = demand.count.min(u32::min(*cores_left, *users_cores_left) / demand.needs.cores);
                 demand.count = wanted;
                 plan.use_free_room(&mut demand);
                 victims.extend(
                     plan.make_room(&mut demand, claim.priority).into_iter().map(|id| (id, claim.queue.to_owned())),
                 );
-                *cores_left -= (wanted - demand.count) * demand.needs.cores;
+                let cores = (wanted - demand.count) * demand.needs.cores;
+                (*cores_left, *users_cores_left) = (*cores_left - cores, *users_cores_left - cores);
             }
         }
         victims

@@ -60,6 +60,7 @@ impl Board {
         }
         let mut undelivered = worker.attempts.clone();
         self.fleet.add(worker);
+        self.shares.note_worker(name, &enrol.host);
         self.changed_workers.push(name);
         self.shares.set_total(self.fleet.total());
         let concerned = [self.strike_off(name), self.credit(name, enrol.held_runs)].concat();

@@ -96,6 +96,9 @@ impl Board {
     }
 
     fn pass_on(&mut self, id: ScriptId, action: ScriptAction, nonce: u64) {
+        if matches!(action, ScriptAction::Limit(_)) && self.scripts.placed.get(&id).is_some_and(|run| run.has_room) {
+            self.book(id);
+        }
         let Some(placed) = self.scripts.placed.get(&id).filter(|run| run.may_be_known) else { return };
         let (worker, run) = (placed.worker, self.scripts.table.run_id(id));
         match action {
@@ -104,6 +107,7 @@ impl Board {
             ScriptAction::KeptSignal(signal) => {
                 self.order_script(worker, ScriptOrder::Signal(run, signal, Some(nonce)))
             }
+            ScriptAction::Limit(limit) => self.order_script(worker, ScriptOrder::Limit(run, limit)),
             ScriptAction::Hold | ScriptAction::Release => {}
         }
     }

@@ -26,6 +26,9 @@ impl Board {
         let in_line = || match self.scripts.lines.line_of_ready(id).map(|line| (line, self.why_waits(line.into()))) {
             None => PendingReason::JobArrayTaskLimit,
             Some((line, _)) if !self.has_worker_for(line) => PendingReason::ReqNodeNotAvail,
+            Some((line, Wait::QueueFull)) if status.spec.needs.cores > self.shares.users_cores_left(line) => {
+                PendingReason::QOSMaxCpuPerUserLimit
+            }
             Some((_, Wait::QueueFull)) => PendingReason::QOSGrpCpuLimit,
             Some((line, Wait::Resources)) if self.head(line).is_some_and(|it| it.0 == id) => PendingReason::Resources,
             Some(_) => PendingReason::Priority,
@@ -58,6 +61,7 @@ impl Board {
                 && worker.could_run(needs, &shape.counted)
                 && worker.health.rest_from_scripts.is_over(self.now.instant)
                 && shape.allows(worker.name(), worker.capacity)
+                && self.shares.may_use(&shape.queue, worker.name())
         };
         let script = self.scripts.table.script(id);
         let avoided = (script.lost_on.filter(|_| script.losses >= LOSSES_BEFORE_AVOIDING))
@@ -152,8 +156,8 @@ impl Board {
         }
     }
 
-    /// Enters a run that has room in its worker's timetable.
-    fn book(&mut self, id: ScriptId) {
+    /// Enters a run that has room in its worker's timetable, or enters it afresh.
+    pub(super) fn book(&mut self, id: ScriptId) {
         let Scripts { table, placed, lines, backfill, .. } = &mut self.scripts;
         let (run, start_ms) = (&placed[&id], table.script(id).started_ms.unwrap_or(self.now.wall_ms));
         let room = Room::new(run.needs, &lines.all[&run.line].shape.counted);

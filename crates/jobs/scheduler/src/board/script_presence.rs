@@ -52,7 +52,7 @@ impl Board {
                 None => {
                     self.scripts.missing.remove(&run.script);
                     self.take_room(run.script);
-                    self.repeat_signals(name, run.script);
+                    self.repeat_orders(name, run.script);
                     if self.is_to_stop(run.script) {
                         self.order_script(name, ScriptOrder::Stop(run));
                     }
@@ -76,7 +76,10 @@ impl Board {
         self.end_run(id, ending);
     }
 
-    fn repeat_signals(&mut self, name: NodeName, id: ScriptId) {
+    fn repeat_orders(&mut self, name: NodeName, id: ScriptId) {
+        if let Some(limit) = self.scripts.table.script(id).changed_limit {
+            self.order_script(name, ScriptOrder::Limit(self.scripts.table.run_id(id), limit));
+        }
         for (nonce, signal) in self.scripts.table.script(id).signals.clone() {
             self.order_script(name, ScriptOrder::Signal(self.scripts.table.run_id(id), signal, Some(nonce)));
         }
@@ -118,7 +121,7 @@ impl Board {
                 let warrant = table.warrant(id, table.script(id).grant.expect("it is running"));
                 let order = ScriptOrder::Run(Arc::new(ScriptRun { status: table.status(id), body, warrant }));
                 self.order_script(to.worker, order);
-                self.repeat_signals(to.worker, id);
+                self.repeat_orders(to.worker, id);
             }
         }
     }

@@ -16,8 +16,12 @@ impl Board {
     /// What would keep it waiting even if all workers were idle.
     pub(super) fn hindrance(&self, claimant: Claimant) -> Option<Wait> {
         let (needs, counted) = self.next_needs(claimant)?;
-        let mut workers = self.worker_of_each_size.iter().filter_map(|name| self.fleet.workers.get(name));
-        if !workers.any(|worker| worker.fits(needs, counted)) {
+        let fits = |name| self.fleet.workers.get(name).is_some_and(|worker| worker.fits(needs, counted));
+        let has_worker = match self.shares.workers_for(claimant) {
+            Some(only) => only.iter().any(fits),
+            None => self.worker_of_each_size.iter().any(fits),
+        };
+        if !has_worker {
             Some(Wait::NoSuchWorker)
         } else if !self.shares.is_within_cap(claimant, needs) {
             Some(Wait::QueueFull)

@@ -23,7 +23,8 @@ use std::time::Duration;
 use pactfs_host::Instant;
 use pactfs_job_api::Resources;
 use pactfs_job_api::job::JobId;
-use pactfs_job_api::queues::{DEFAULT_QUEUE, Queue, QueueStatus, WEIGHT_MAX};
+use pactfs_job_api::queues::{DEFAULT_QUEUE, Hosts, Queue, QueueStatus, WEIGHT_MAX};
+use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
 use crate::scripts::lines::LineId;
@@ -52,6 +53,8 @@ pub(crate) struct Shares {
     turns: u64,
     sampled: Option<Instant>,
     has_many_priorities: bool,
+    /// Each worker that has enrolled in this term, with its machine.
+    machines: BTreeMap<NodeName, String>,
 }
 
 /// The priority, the share for each unit of weight, and the turn.
@@ -100,6 +103,8 @@ pub(crate) struct UserSlots {
 #[derive(Default)]
 struct QueueShare {
     settings: Queue,
+    /// Those that its `hosts` name, if it has any.
+    workers: Option<BTreeSet<NodeName>>,
     share: ResourceShare,
     users: FxHashMap<Arc<str>, UserShare>,
     /// The users who have a claimant in their own `line`.
@@ -153,18 +158,35 @@ impl From<LineId> for Claimant {
 
 impl Default for Shares {
     fn default() -> Self {
-        let (total, users, claimants, line, turns, sampled, has_many_priorities) = Default::default();
+        let (total, users, claimants, line, turns, sampled, has_many_priorities, machines) = Default::default();
         let queues = BTreeMap::from([(DEFAULT_QUEUE.into(), QueueShare::default())]);
-        Self { total, queues, users, claimants, line, turns, sampled, has_many_priorities }
+        Self { total, queues, users, claimants, line, turns, sampled, has_many_priorities, machines }
     }
 }
 
 /// Queues.
 impl Shares {
     pub fn set_queue(&mut self, name: &str, settings: Queue) {
-        self.queues.entry(name.into()).or_default().settings = settings;
+        let queue = self.queues.entry(name.into()).or_default();
+        queue.workers = settings.hosts.as_ref().map(|_| BTreeSet::new());
+        queue.settings = settings;
+        queue.review_workers(self.machines.iter());
         self.review_priorities();
         self.rank_afresh();
+    }
+
+    pub fn note_worker(&mut self, name: NodeName, machine: &str) {
+        self.machines.insert(name, machine.to_owned());
+        self.queues.values_mut().for_each(|queue| queue.review_workers(self.machines.range(name..=name)));
+    }
+
+    /// The only workers that its queue may use, unless that may use all.
+    pub fn workers_for(&self, claimant: impl Into<Claimant>) -> Option<&BTreeSet<NodeName>> {
+        self.queue_of(claimant.into()).workers.as_ref()
+    }
+
+    pub fn may_use(&self, queue: &str, worker: NodeName) -> bool {
+        self.queues.get(queue).and_then(|queue| queue.workers.as_ref()).is_none_or(|only| only.contains(&worker))
     }
 
     /// One that must stay only loses its settings.
@@ -206,6 +228,7 @@ impl Shares {
             slots: queue.share.held.cores,
             recent_slots: queue.share.recent_slots.round() as u32,
             tasks_waiting: tasks_waiting.get(&**name).copied().unwrap_or_default(),
+            workers: queue.workers.as_ref().map(|workers| workers.iter().copied().collect()),
         }));
         all.sort_by_key(|queue| Reverse(queue.settings.priority));
         all
@@ -220,8 +243,16 @@ impl Shares {
         self.queue_of(claimant.into()).cores_left()
     }
 
+    /// How many more cores its user may hold in its queue.
+    pub fn users_cores_left(&self, claimant: impl Into<Claimant>) -> u32 {
+        let ClaimantShare { queue, user, .. } = &self.claimants[&claimant.into()];
+        self.queues[queue].cores_left_to(user)
+    }
+
     pub fn is_within_cap(&self, claimant: impl Into<Claimant>, needs: Resources) -> bool {
-        needs.cores <= self.cores_left(claimant)
+        let ClaimantShare { queue, user, .. } = &self.claimants[&claimant.into()];
+        let queue = &self.queues[queue];
+        needs.cores <= queue.cores_left().min(queue.cores_left_to(user))
     }
 
     fn queue_of(&self, claimant: Claimant) -> &QueueShare {
@@ -344,7 +375,7 @@ impl Shares {
     fn claims_in(&self, is_wanted: impl Fn(&Queue) -> bool) -> impl Iterator<Item = SlotClaim<'_>> {
         let queues = self.line.iter().map(|(_, name)| (name, &self.queues[name]));
         queues.filter(move |(_, it)| it.cores_left() > 0 && is_wanted(&it.settings)).flat_map(|(name, queue)| {
-            queue.line.iter().flat_map(move |(user_rank, user)| {
+            queue.line.iter().filter(|(_, user)| queue.cores_left_to(user) > 0).flat_map(move |(user_rank, user)| {
                 queue.users[user].line.iter().map(move |&(_, rank, claimant)| SlotClaim {
                     claimant,
                     rank,
@@ -409,6 +440,20 @@ impl QueueShare {
     fn rank(&self) -> QueueRank {
         let (ShareRank { slots, turn }, Queue { priority, weight, .. }) = (self.share.rank, &self.settings);
         (Reverse(*priority), u64::from(slots) * u64::from(WEIGHT_MAX) / u64::from(*weight).max(1), turn)
+    }
+
+    fn review_workers<'a>(&mut self, machines: impl Iterator<Item = (&'a NodeName, &'a String)>) {
+        let Some((workers, Ok(hosts))) = self.workers.as_mut().zip(self.settings.hosts.as_deref().map(Hosts::new))
+        else {
+            return;
+        };
+        for (name, machine) in machines {
+            _ = if hosts.has(name, machine) { workers.insert(*name) } else { workers.remove(name) };
+        }
+    }
+
+    fn cores_left_to(&self, user: &str) -> u32 {
+        self.settings.cores_each_user.map_or(u32::MAX, |most| most.saturating_sub(self.users[user].share.held.cores))
     }
 
     fn cores_left(&self) -> u32 {

@@ -219,7 +219,9 @@ impl JobProgress {
         let needs = spec.needs(stage).describe_with(spec.counted(stage));
         Some(match self.wait {
             Wait::NoSuchWorker => format!("a worker with {needs}"),
-            Wait::QueueFull => format!("room for {needs} within the --cores-max of the queue {queue}"),
+            Wait::QueueFull => {
+                format!("room for {needs} within the --cores-max or --cores-each-user of the queue {queue}")
+            }
             Wait::Priority => "queues of a higher priority, which go first".to_owned(),
             Wait::Resources => format!("{needs} to come free, since the workers are busy"),
             Wait::Retry if !self.can_afford_conflicts() => {

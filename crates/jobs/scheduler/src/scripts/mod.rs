@@ -15,7 +15,7 @@
 //! | `history`, with `history_pages` | the scripts that have been archived, and finding those |
 //! | `compaction` | which bodies to move, so that ended scripts' can be freed |
 //! | `selection` | filters |
-//! | `requests` | turning a user's request into an event, or refusing it |
+//! | `requests`, with `queue_limits` | turning a user's request into an event, or refusing it |
 //! | `lines` | the scripts that could start now, in order |
 //! | `timetable` | by when a worker's scripts must have ended |
 
@@ -27,6 +27,7 @@ pub(crate) mod history;
 pub(crate) mod history_pages;
 pub(crate) mod lines;
 mod lookup;
+pub(crate) mod queue_limits;
 pub(crate) mod requests;
 pub(crate) mod script;
 pub(crate) mod selection;

@@ -1,5 +1,7 @@
 //! The states of one script, or one task of an array, and the rule for what follows the end of a run.
 
+use std::time::Duration;
+
 use pactfs_job_api::scripts::{
     KEPT_SIGNALS_MAX, ScriptAction, ScriptEnding, ScriptExit, ScriptId, ScriptSignal, ScriptState, ScriptVerdict,
 };
@@ -41,6 +43,9 @@ pub(crate) struct ScriptRecord {
     /// The last that were meant for its current run, each with the nonce of its request.
     #[serde(with = "Since::<7>")]
     pub signals: Vec<(u64, ScriptSignal)>,
+    /// The time limit that has replaced its spec's.
+    #[serde(with = "Since::<8>")]
+    pub changed_limit: Option<Option<Duration>>,
 }
 
 impl ScriptRecord {
@@ -78,6 +83,7 @@ impl ScriptRecord {
                 (self.state, self.is_requeuing) = (ScriptState::Completing, action == ScriptAction::Requeue);
             }
             (ScriptAction::Hold | ScriptAction::Release, _) => self.is_held = action == ScriptAction::Hold,
+            (ScriptAction::Limit(limit), _) => self.changed_limit = Some(limit),
             (ScriptAction::KeptSignal(signal), ScriptState::Running | ScriptState::Completing) => {
                 self.signals.drain(..self.signals.len().saturating_sub(KEPT_SIGNALS_MAX - 1));
                 self.signals.push((nonce, signal));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pactfs_job_api::ScriptCounts;
 use pactfs_job_api::scripts::{
-    Condition, Dependency, MIN_JOB_AGE, ScriptId, ScriptRef, ScriptRunId, ScriptState, ScriptStatus,
+    Condition, Dependency, MIN_JOB_AGE, ScriptId, ScriptRef, ScriptRunId, ScriptSpec, ScriptState, ScriptStatus,
 };
 use pactfs_types::Identity;
 use pactfs_types::delegation::Warrant;
@@ -100,7 +100,7 @@ impl ScriptTable {
     }
 
     pub fn time_limit(&self, id: ScriptId) -> Option<Duration> {
-        self.submission(id).spec.time_limit
+        self.script(id).changed_limit.unwrap_or_else(|| self.submission(id).spec.time_limit)
     }
 
     pub(super) fn awaited(&self, id: ScriptId) -> &Awaited {
@@ -154,11 +154,12 @@ impl ScriptTable {
 
     pub fn status(&self, id: ScriptId) -> ScriptStatus {
         let (script, submission) = (self.script(id), self.submission(id));
+        let with_limit = |time_limit| Arc::new(ScriptSpec { time_limit, ..ScriptSpec::clone(&submission.spec) });
         ScriptStatus {
             id,
             task: submission.task(id),
             user: submission.submitter.name.clone(),
-            spec: submission.spec.clone(),
+            spec: script.changed_limit.map_or_else(|| submission.spec.clone(), with_limit),
             state: script.state,
             reason: None,
             exit: script.ending.exit,

@@ -52,6 +52,7 @@ impl Room {
 
 impl Timetable {
     pub fn book(&mut self, script: ScriptId, end_ms: u64, room: Room) {
+        self.strike_off(script);
         self.0.insert(self.0.partition_point(|it| it.end_ms >= end_ms), Booking { end_ms, script, room });
     }
 

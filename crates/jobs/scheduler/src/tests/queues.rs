@@ -229,3 +229,17 @@ fn a_large_cluster_is_preempted_in_one_review() {
     scenario.pass(500, true);
     assert_eq!(scenario.stopped.len(), 12_000);
 }
+
+#[test]
+fn a_job_keeps_to_its_queues_hosts_and_to_the_cores_of_each_user() {
+    let mut scenario = Scenario::new(&[8, 8]);
+    scenario.set_queue("lab", Queue { hosts: Some("!w0".into()), cores_each_user: Some(3), ..Queue::default() });
+    for (job, user) in (0..).zip(["ann", "ann", "bob"]) {
+        scenario.submit_to("lab", job, user, 100, "");
+    }
+    let [first, second, bobs] = counts(&scenario.pass(1000, true));
+    assert_eq!((first + second, bobs, scenario.wait_of(2)), (3, 3, Some(Wait::QueueFull)));
+    assert_eq!(Vec::from_iter(scenario.board.fleet.workers.values().map(|it| it.held.cores)), [0, 6]);
+    scenario.set_queue("lab", Queue { hosts: Some("w7".into()), ..Queue::default() });
+    assert_eq!((scenario.pass(1000, true).len(), scenario.wait_of(2)), (0, Some(Wait::NoSuchWorker)));
+}

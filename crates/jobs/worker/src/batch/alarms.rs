@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use pactfs_host::Host;
-use pactfs_job_api::scripts::{ScriptSpec, ScriptVerdict};
+use pactfs_job_api::scripts::{ScriptOrder, ScriptSpec, ScriptVerdict, Warning};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use crate::supervisor::messages::Interruption;
@@ -18,7 +18,7 @@ const WARNING_DELAY_MIN: Duration = Duration::from_secs(5);
 pub(super) async fn sound(
     host: &Host,
     spec: &ScriptSpec,
-    mut ordered: UnboundedReceiver<Interruption>,
+    mut ordered: UnboundedReceiver<ScriptOrder>,
     supervisor: UnboundedSender<Interruption>,
     stopped_as: &OnceLock<ScriptVerdict>,
 ) -> Infallible {
@@ -27,25 +27,32 @@ pub(super) async fn sound(
             _ = supervisor.send(Interruption::Terminate);
         }
     };
-    let obeying = async {
-        while let Some(interruption) = ordered.recv().await {
-            match interruption {
-                Interruption::Terminate => terminate(ScriptVerdict::Stopped),
-                signal => _ = supervisor.send(signal),
+    let (started, mut limit, mut warning) = (host.now(), spec.time_limit, spec.warning);
+    loop {
+        let timing = async {
+            if let Some(limit) = limit.filter(|&limit| limit < TIME_LIMIT_MAX) {
+                if let Some(Warning { signal, before }) = warning {
+                    // A warning that is due at once would come before the script had set its trap, and kill it.
+                    host.sleep_until(started + limit.saturating_sub(before).max(WARNING_DELAY_MIN.min(limit / 2)))
+                        .await;
+                    _ = supervisor.send(Interruption::Signal(signal));
+                    warning = None;
+                }
+                host.sleep_until(started + limit).await;
+                terminate(ScriptVerdict::TimedOut);
             }
+            std::future::pending::<Infallible>().await
+        };
+        let order = tokio::select! {
+            biased;
+            Some(order) = ordered.recv() => order,
+            never = timing => return never,
+        };
+        match order {
+            ScriptOrder::Stop(_) => terminate(ScriptVerdict::Stopped),
+            ScriptOrder::Signal(_, signal, _) => _ = supervisor.send(Interruption::Signal(signal)),
+            ScriptOrder::Limit(_, changed) => limit = changed,
+            ScriptOrder::Run(_) | ScriptOrder::Release(_) => {}
         }
-    };
-    let timing = async {
-        let Some(limit) = spec.time_limit.filter(|&limit| limit < TIME_LIMIT_MAX) else { return };
-        let deadline = host.now() + limit;
-        if let Some(warning) = spec.warning {
-            // A warning that is due at once would come before the script had set its trap, and kill it.
-            host.sleep(limit.saturating_sub(warning.before).max(WARNING_DELAY_MIN.min(limit / 2))).await;
-            _ = supervisor.send(Interruption::Signal(warning.signal));
-        }
-        host.sleep_until(deadline).await;
-        terminate(ScriptVerdict::TimedOut);
-    };
-    tokio::join!(obeying, timing);
-    std::future::pending().await
+    }
 }

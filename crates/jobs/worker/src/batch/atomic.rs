@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use pactfs_client::{CLUSTER_VARIABLE, TRANSACTION_CLUSTER_VARIABLE, TRANSACTION_VARIABLE, Transaction};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptOrder, ScriptVerdict};
 use pactfs_mount::{LogCopy, Scope};
 use pactfs_types::ErrorKind;
 use pactfs_types::coordinator::Watch;
@@ -29,11 +29,10 @@ use super::{home, own_logs};
 use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::Exit;
 use crate::supervisor::launch::mount_variables;
-use crate::supervisor::messages::Interruption;
 
 pub(super) async fn run(
     run: &PreparedRun,
-    ordered: UnboundedReceiver<Interruption>,
+    ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     let mut paths = run.logs().to_vec();
@@ -72,7 +71,7 @@ pub(super) async fn run(
 
 async fn run_with_own_logs(
     run: &PreparedRun,
-    ordered: UnboundedReceiver<Interruption>,
+    ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     let (streams, mut copies) = ([nothing()?, nothing()?, nothing()?], Vec::new());
@@ -102,7 +101,7 @@ async fn work(
     run: &PreparedRun,
     streams: [OwnedFd; 3],
     copies: Option<&mut Vec<LogCopy>>,
-    ordered: UnboundedReceiver<Interruption>,
+    ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<Option<Transaction>> {
     let (txn, socket) = (run.client.begin().await?, &run.home.socket);

@@ -1,17 +1,16 @@
 //! An ordinary run, whose writes commit as it goes.
 
-use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptVerdict};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptExit, ScriptOrder, ScriptVerdict};
 use pactfs_mount::Scope;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::home;
 use super::process::{PreparedRun, finish, nothing};
 use crate::error::{AttemptError, AttemptResult};
-use crate::supervisor::messages::Interruption;
 
 pub(super) async fn run(
     run: &PreparedRun,
-    ordered: UnboundedReceiver<Interruption>,
+    ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     let (supervisor, mount) = run.mount(Scope::Everyday(run.client.clone())).await?;

@@ -14,7 +14,8 @@ use pactfs_client::{
 };
 use pactfs_host::Host;
 use pactfs_job_api::scripts::{
-    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptRun, ScriptSpec, ScriptVerdict,
+    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptOrder, ScriptRun, ScriptSpec,
+    ScriptVerdict,
 };
 use pactfs_job_api::{Counted, ScriptClient};
 use pactfs_mount::{HostedMount, Scope};
@@ -30,7 +31,6 @@ use crate::devices::HeldDevices;
 use crate::error::{AttemptError, AttemptResult};
 use crate::supervisor::launch::{BatchStart, Launch};
 use crate::supervisor::limits::Excess;
-use crate::supervisor::messages::Interruption;
 use crate::supervisor::pool::Supervisor;
 use crate::supervisor::{CommandEnd, Exit};
 use crate::work_directory::{AttemptFolder, JobFolder, STEPS_FILE, Scratch, TROUBLE_FILE};
@@ -193,12 +193,13 @@ impl PreparedRun {
             is_atomic: spec.atomic,
             login_mounts: login_mounts.map(|(_, paths)| paths.clone()).unwrap_or_default(),
         };
+        let memory_bytes = if spec.needs.memory_bytes > 0 { spec.needs.memory_bytes } else { spec.memory_max_bytes };
         Launch {
             program: self.script.clone().into(),
             arguments: body.arguments.iter().map(|word| OsStr::from_bytes(word).into()).collect(),
             environment,
             batch: Some(batch),
-            ..self.processes.work_directory.launch(&self.home, spec.needs.memory_bytes)
+            ..self.processes.work_directory.launch(&self.home, memory_bytes)
         }
     }
 
@@ -241,7 +242,7 @@ impl PreparedRun {
         mount: &HostedMount,
         launch: Launch,
         streams: [OwnedFd; 3],
-        ordered: UnboundedReceiver<Interruption>,
+        ordered: UnboundedReceiver<ScriptOrder>,
     ) -> AttemptResult<ScriptEnding> {
         let ((interrupt, mut interruptions), stopped_as) = (mpsc::unbounded_channel(), OnceLock::new());
         let needed = (self.home.tenancy.clone(), self.devices.clone());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pactfs_client::Client;
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::link::SchedulerLink;
-use pactfs_job_api::scripts::{ScriptEnding, ScriptRun, ScriptVerdict};
+use pactfs_job_api::scripts::{ScriptEnding, ScriptOrder, ScriptRun, ScriptVerdict};
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -17,7 +17,6 @@ use super::process::PreparedRun;
 use super::{atomic, everyday};
 use crate::context::{Processes, WorkerContext};
 use crate::error::{AttemptError, AttemptResult};
-use crate::supervisor::messages::Interruption;
 use crate::work_directory::JobFolder;
 
 /// A user's folder is kept for this long after their last script has started, since taking up an account is costly.
@@ -117,7 +116,7 @@ async fn user_folder(
 
 async fn run_to_end(
     run: &PreparedRun,
-    ordered: UnboundedReceiver<Interruption>,
+    ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     if run.spec().atomic { atomic::run(run, ordered, ending).await } else { everyday::run(run, ordered, ending).await }

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use crate::supervisor::messages::Interruption;
-
 #[derive(Default)]
 pub(crate) struct HeldScripts {
     table: Mutex<ScriptTable>,
@@ -34,20 +32,20 @@ struct HeldScript {
 
 enum Executor {
     /// Dropping the task kills the run.
-    This { interruptions: UnboundedSender<Interruption>, _running: Task },
+    This { orders: UnboundedSender<ScriptOrder>, _running: Task },
     /// One from before a restart. Its run occupies slots of ours.
     Predecessor { slots: Option<OwnedSemaphorePermit> },
 }
 
 impl HeldScripts {
     /// Calls `start`, unless it holds that run already.
-    pub fn hold(&self, run: ScriptRunId, cores: u32, start: impl FnOnce(UnboundedReceiver<Interruption>) -> Task) {
+    pub fn hold(&self, run: ScriptRunId, cores: u32, start: impl FnOnce(UnboundedReceiver<ScriptOrder>) -> Task) {
         self.table.lock().held.entry(run).or_insert_with(|| {
-            let (interruptions, received) = mpsc::unbounded_channel();
+            let (orders, received) = mpsc::unbounded_channel();
             HeldScript {
                 cores,
                 ending: None,
-                executor: Executor::This { interruptions, _running: start(received) },
+                executor: Executor::This { orders, _running: start(received) },
                 signalled: VecDeque::new(),
             }
         });
@@ -89,14 +87,13 @@ impl HeldScripts {
 
     /// For the orders that are about a run which has begun.
     pub fn obey(&self, order: &ScriptOrder) {
-        let (run, interruption) = match *order {
+        let run = match *order {
             ScriptOrder::Run(_) => return,
             ScriptOrder::Release(run) => return drop(self.table.lock().held.remove(&run)),
-            ScriptOrder::Stop(run) => (run, Interruption::Terminate),
-            ScriptOrder::Signal(run, signal, _) => (run, Interruption::Signal(signal)),
+            ScriptOrder::Stop(run) | ScriptOrder::Signal(run, ..) | ScriptOrder::Limit(run, _) => run,
         };
-        if let Some(Executor::This { interruptions, .. }) = self.table.lock().held.get(&run).map(|it| &it.executor) {
-            _ = interruptions.send(interruption);
+        if let Some(Executor::This { orders, .. }) = self.table.lock().held.get(&run).map(|it| &it.executor) {
+            _ = orders.send(order.clone());
         }
     }
 

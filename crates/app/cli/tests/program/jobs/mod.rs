@@ -45,6 +45,7 @@ mod rights;
 mod round_trips;
 mod scheduling;
 mod script_faults;
+mod script_limits;
 mod script_log;
 mod script_output;
 mod script_runs;

@@ -17,7 +17,10 @@ fn only_an_administrator_changes_queues_and_they_outlast_the_scheduler() {
     rig.sh("pactfs queue set lab --priority -2 --group lab; pactfs queue set lab --cores-max 0; pactfs queue set gone; pactfs queue remove gone");
     rig.kill(&rig.holder_of("scheduler")).unwrap();
     let queues = rig.json("queue list");
-    let settings = serde_json::json!({"priority": -2, "weight": 1, "cores_max": 0, "group": "lab", "preempts": false});
+    let settings = serde_json::json!({
+        "priority": -2, "weight": 1, "cores_max": 0, "group": "lab", "preempts": false,
+        "time_default_s": null, "time_max_s": null, "memory_max_bytes": null, "cores_each_user": null, "hosts": null,
+    });
     assert_eq!((queues.as_array().unwrap().len(), &queues[1]["settings"]), (2, &settings));
 
     let submit = |user: &str, queue: &str| {

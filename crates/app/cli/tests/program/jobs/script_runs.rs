@@ -86,8 +86,9 @@ fn removing_another_file_that_a_script_appends_to_fails_it() {
 #[test]
 fn a_script_that_is_wider_than_its_queues_cap_says_so_and_holds_up_no_other() {
     let Some(rig) = rig(2) else { return };
-    rig.sh("pactfs queue set small --cores-max 1");
+    rig.sh("pactfs queue set small --cores-max 0");
     let wide = submit(&rig, "-p small -c 2", "true");
+    rig.sh("pactfs queue set small --cores-max 1");
     check_ends(&rig, &submit(&rig, "-p small", "true"), &["JobState=COMPLETED"]);
     assert_eq!(rig.sh(&format!("{AS_ADA}; squeue -h -o '%T %R'")), "PENDING (QOSGrpCpuLimit)\n");
     rig.sh("pactfs queue set small --cores-max 2");

@@ -126,3 +126,18 @@ fn a_wide_script_starts_by_the_time_that_the_limits_promised() {
     }
     assert!(backfilled > 100, "all cores were in use in only {backfilled} minutes of waiting");
 }
+
+#[test]
+fn a_changed_limit_counts_for_backfilling_and_reaches_a_worker_that_was_out_of_touch() {
+    let (mut site, hours) = (Site::new(&[4]), |hours: u64| Some(Duration::from_millis(hours * 60 * MINUTE_MS)));
+    let [first, _, narrow] = [sized(1, 30), sized(4, 60), sized(1, 600)].map(|spec| site.submit(spec));
+    site.act(&narrow.to_string(), ScriptAction::Limit(hours(1)));
+    site.pass(1);
+    assert_eq!(site.running(), [first]);
+    site.workers[0].enrolment = None;
+    site.act(&first.to_string(), ScriptAction::Limit(hours(2)));
+    site.tick();
+    site.commit();
+    take_over(&mut site);
+    assert_eq!((site.running(), site.workers[0].limits[&first]), (vec![first, narrow], hours(2)));
+}

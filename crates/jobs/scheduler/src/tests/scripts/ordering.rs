@@ -133,3 +133,15 @@ fn a_user_has_only_so_many_lines() {
     site.end(1, exit(0));
     site.submit(on(1000));
 }
+
+#[test]
+fn scripts_keep_to_their_queues_hosts_and_to_the_cores_of_each_user() {
+    let mut site = Site::new(&[4, 8]);
+    let queue = Queue { hosts: Some("w1".into()), cores_each_user: Some(2), ..Queue::default() };
+    site.step(|board| board.shares.set_queue("default", queue));
+    site.submit(array(3, None));
+    site.begin_submission("bob", spec()).unwrap();
+    site.settle();
+    assert_eq!((site.running(), site.status(3).reason), (vec![1, 2, 4], Some(PendingReason::QOSMaxCpuPerUserLimit)));
+    assert_eq!(site.workers[1].held.len(), 3);
+}

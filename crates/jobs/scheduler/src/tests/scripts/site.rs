@@ -37,6 +37,8 @@ pub struct ModelWorker {
     pub held: BTreeMap<ScriptRunId, Option<ScriptEnding>>,
     pub stopped: BTreeSet<ScriptRunId>,
     pub enrolment: Option<Enrolment>,
+    /// The time limits that it has been told are changed.
+    pub limits: BTreeMap<u64, Option<std::time::Duration>>,
     pub counted: Counted,
     cores: u32,
     process: u64,
@@ -67,9 +69,10 @@ pub fn ending(verdict: ScriptVerdict) -> ScriptEnding {
 impl Site {
     pub fn new(cores: &[u32]) -> Self {
         let worker = |(nth, &cores)| {
-            let (held, stopped, enrolment, counted, process, received) = Default::default();
+            let (held, stopped, enrolment, limits, counted, process, received) = Default::default();
             ModelWorker {
                 name: format!("w{nth}").parse().unwrap(),
+                limits,
                 counted,
                 held,
                 stopped,
@@ -216,6 +219,7 @@ impl Site {
                 }
                 Order::Script(ScriptOrder::Stop(run)) => _ = worker.stopped.insert(run),
                 Order::Script(ScriptOrder::Release(run)) => _ = worker.held.remove(&run),
+                Order::Script(ScriptOrder::Limit(run, limit)) => _ = worker.limits.insert(run.script.0, limit),
                 other => panic!("{other:?}"),
             }
         }

@@ -1,4 +1,4 @@
-//! The pattern for one name, in `input` and `outputs` alike.
+//! The pattern for one name, in `input`, `outputs` and a queue's `hosts` alike.
 
 use glob::{MatchOptions, Pattern};
 
