@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The most that [`decode_within`] takes from a user. It is enough for one step that fills a transaction with small files.
-pub const USER_VALUES_MAX: usize = 2 << 20;
+pub const USER_VALUES_MAX: usize = 17 << 17;
 
 /// A kind of server, named by what it is asked and what it answers.
 pub trait Protocol: 'static {
