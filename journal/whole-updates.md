@@ -26,4 +26,4 @@ Beyond 50,000 names the renames take several transactions. New folders go first 
 
 A private draft in each folder failed other users' `find` and `ls -R`. We had rejected a shadow tree because its files would not inherit from their own folders. But a folder passes on
 only what it has itself. So each stand-in is made inside its real folder, and moved in the same step to one draft beside the destination. That also takes two requests for a folder, and not eight.
-A quota on the destination itself is now met at the final renames, as in a first import.
+A quota on the destination itself is then met only at the final renames, perhaps after hours. So where there is one, the import first adds up from both listings what it will add. A running total would need no second walk, but would refuse an update in which a later file shrinks.

@@ -5,24 +5,19 @@ use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
+use pactfs_types::drafts::{DRAFT_DIGITS, DRAFT_PREFIX, is_draft_name};
 use rustix::fs::{self, AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::local::LocalTree;
 use crate::tree::{join, split};
 
-const PREFIX: &str = ".pactfs-draft-";
-const DIGITS: usize = 16;
 pub const PRIVATE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 /// No other run has it, so none can publish what another is still writing.
 pub fn draft_name(name: &str) -> String {
     static RUN: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
-    format!("{PREFIX}{:.DIGITS$}", blake3::keyed_hash(&RUN, name.as_bytes()).to_hex())
-}
-
-pub fn is_draft_name(name: &str) -> bool {
-    name.strip_prefix(PREFIX).is_some_and(|rest| rest.len() == DIGITS && rest.bytes().all(|it| it.is_ascii_hexdigit()))
+    format!("{DRAFT_PREFIX}{:.DRAFT_DIGITS$}", blake3::keyed_hash(&RUN, name.as_bytes()).to_hex())
 }
 
 pub fn create_draft(folder: &OwnedFd, name: &str) -> Result<File> {

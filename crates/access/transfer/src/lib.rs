@@ -16,6 +16,7 @@
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
 //! | `drafts`, `turn`, `fence` | an export's unfinished files, and keeping two exports apart |
 //! | `storage` | the copies and coding of what comes from a snapshot |
+//! | `room` | refusing early an update that a folder's quota will not take |
 //! | `staging`, `update` | making a new tree appear whole, and an import's changes to an existing one |
 
 #![forbid(unsafe_code)]
@@ -32,6 +33,7 @@ mod listing;
 mod local;
 mod mirror;
 mod outbound;
+mod room;
 mod staging;
 mod storage;
 mod stored;
@@ -59,7 +61,6 @@ use crate::local::LocalTree;
 use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
-pub use crate::staging::is_draft_folder;
 use crate::staging::{DraftKind, StagedTree};
 use crate::storage::{floor_in, given_since, if_seen};
 use crate::stored::{StoredTree, facts};
@@ -103,6 +104,9 @@ pub async fn import(
         return staging.finish(rest).await;
     }
     let update = Update::new(&inbound, &local.canonicalize()?.to_string_lossy()).await?;
+    if update.has_draft_outside() {
+        room::check_room(&source, &inbound.tree).await?;
+    }
     match mirror(&source, &update, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
             // A refusal speaks of its own batch alone.

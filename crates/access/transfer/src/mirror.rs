@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
+use pactfs_types::drafts::is_draft_folder;
 use pactfs_types::op::Kind;
 use pactfs_types::{Error, ErrorKind};
 use parking_lot::Mutex;
@@ -19,7 +20,6 @@ use tokio::sync::Semaphore;
 
 use crate::facts::{Facts, FileId};
 use crate::listing::Windows;
-use crate::staging::is_draft_folder;
 use crate::tree::{CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, SourceTree, TreeFolder, join};
 
 /// Each may hold a block of a large file.

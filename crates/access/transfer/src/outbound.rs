@@ -11,6 +11,7 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use pactfs_client::{FileRange, TO_THE_END};
 use pactfs_types::acl::Acls;
+use pactfs_types::drafts::is_draft_name;
 use pactfs_types::op::Kind;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps, Uid};
@@ -18,7 +19,7 @@ use rustix::io::Errno;
 
 use crate::accounts::Database;
 use crate::compare::have_same_bytes;
-use crate::drafts::{PRIVATE, Unfinished, close_draft, create_draft, draft_name, is_draft_name, remove_draft, sweep};
+use crate::drafts::{PRIVATE, Unfinished, close_draft, create_draft, draft_name, remove_draft, sweep};
 use crate::facts::{Facts, FileId};
 use crate::fence::Fence;
 use crate::listing::Listing;

@@ -7,10 +7,9 @@
 
 use anyhow::{Context, Result};
 use pactfs_client::Files;
+use pactfs_types::drafts::{DRAFT_DIGITS, DRAFT_PREFIX};
 use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
 use pactfs_types::{Error, FsPath, User};
-
-use crate::drafts::is_draft_name;
 
 pub const PRIVATE: u16 = 0o700;
 const DISCARD_BATCH_OPS_MAX: usize = 256;
@@ -141,13 +140,7 @@ impl StagedTree {
 }
 
 pub fn private_folder_name(user: &User, key: &str) -> String {
-    format!(".pactfs-draft-{:.16}", blake3::hash(format!("{}\0{key}", user.name).as_bytes()).to_hex())
-}
-
-/// Whether this holds a draft, and so is no part of the tree around it. A user could make such a folder by hand, so
-/// whoever leaves one out must say so.
-pub fn is_draft_folder(name: &str, kind: Kind, mode: u16) -> bool {
-    kind == Kind::Dir && mode & 0o777 == PRIVATE && is_draft_name(name)
+    format!("{DRAFT_PREFIX}{:.DRAFT_DIGITS$}", blake3::hash(format!("{}\0{key}", user.name).as_bytes()).to_hex())
 }
 
 /// Removes a draft name by name, so that its quota is free at the end. Its folders may have been made read-only.

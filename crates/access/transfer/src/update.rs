@@ -71,6 +71,10 @@ impl<'a> Update<'a> {
         Ok(Self { stored, folder, draft: OnceCell::new(), stand_ins: Mutex::default(), delayed: Mutex::default() })
     }
 
+    pub fn has_draft_outside(&self) -> bool {
+        self.folder.below(&self.stored.tree.top).is_none()
+    }
+
     /// Where its draft is, if it has one.
     pub fn draft_folder(&self) -> Option<&FsPath> {
         self.draft.get().map(|draft| &draft.folder)

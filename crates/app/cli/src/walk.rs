@@ -5,9 +5,9 @@ use std::fmt::Display;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pactfs_client::Files;
-use pactfs_transfer::is_draft_folder;
-use pactfs_types::op::{Detail, Entry, Fields, Kind};
-use pactfs_types::{FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
+use pactfs_types::drafts::{is_draft_folder, is_draft_name};
+use pactfs_types::op::{Detail, Entry, Fields, Kind, Listing};
+use pactfs_types::{ErrorKind, FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
 use crate::output;
 
@@ -22,7 +22,7 @@ pub struct Folder {
 }
 
 /// Tells `visit` of everything below `root`, and of the folder that holds it, each folder before what it holds.
-/// Symbolic links below `root` are not followed. `files` must be [consistent](Files::consistent).
+/// Symbolic links below `root` are not followed, and a draft that is closed to the user seems empty. `files` must be [consistent](Files::consistent).
 pub async fn walk(files: &Files, root: &FsPath, detail: Detail, visit: impl FnMut(&Folder, Entry)) -> Result<()> {
     walk_except(files, root, detail, |_, _| false, visit).await
 }
@@ -59,7 +59,17 @@ async fn walk_except(
         if folder.path.as_str().len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX {
             folder.path = files.hold_folder(&folder.path).await?;
         }
-        files.list_page(&folder.path, after, detail).await.map(|page| (folder, page))
+        match files.list_page(&folder.path, after, detail).await {
+            Err(error)
+                if error.kind == ErrorKind::Denied
+                    && folder.number > 0
+                    && folder.path.name().is_some_and(is_draft_name) =>
+            {
+                note_draft(&folder.path);
+                Ok((folder, Listing { entries: Vec::new(), more: false }))
+            }
+            page => page.map(|page| (folder, page)),
+        }
     };
     let mut unlisted = vec![(Folder { number: 0, path: root.clone() }, None)];
     let (mut fetching, mut number) = (FuturesUnordered::new(), 0);

@@ -16,6 +16,7 @@ mod conflict;
 pub mod coordinator;
 pub mod datanode;
 pub mod delegation;
+pub mod drafts;
 mod error;
 pub mod figures;
 pub mod file_map;

@@ -780,3 +780,30 @@ fn copies_of_a_tree_leave_out_an_imports_drafts_and_say_so() {
         as alice chmod 700 /run/.pactfs-draft-notes >&2; as alice get -r /run private; diff -r published private >&2"#);
     assert_eq!(printed, "3\n3\n10\n");
 }
+
+#[test]
+fn anothers_draft_stops_no_listing_copy_or_sharing_of_the_tree_around_it() {
+    let cluster = Cluster::new();
+    cluster.add_user("alice", "lab");
+    cluster.add_user("bob", "lab");
+    let printed = cluster.sh(r#"umask 022; as() { pactfs --cluster $1.toml "${@:2}"; }
+        mkdir run; echo x > run/first; as alice import run /runs/one >&2
+        mkdir run/lane; touch run/lane/$'\xff'; as alice import run /runs/one >&2 && exit 1
+        as bob ls -R /runs 2> said | grep -c first; grep -c '^Left out /runs/.pactfs-draft-' said
+        as bob cp -r /runs /copy; pactfs ls -R /copy
+        as alice setfacl -R -m u:bob:rX /runs; rm run/lane/*; as alice import run /runs/one >&2; pactfs ls /runs"#);
+    assert_eq!(printed, "1\n1\none\none/first\none\n");
+}
+
+#[test]
+fn a_quota_on_an_imports_destination_refuses_before_anything_is_sent_and_only_what_will_not_fit() {
+    let cluster = Cluster::new();
+    cluster.sh("mkdir -p tree/sub; head -c 900 /dev/zero > tree/sub/old; pactfs import tree /data
+        pactfs quota set --folder /data --files 5; pactfs quota set --folder /data/sub --bytes 1000
+        mkdir tree/sub/more; head -c 800 /dev/zero > tree/sub/more/new");
+    let import = |before: &str| cluster.try_sh(&format!("{before}; pactfs import tree /data"));
+    import("true").failed(1, "and would get 800 more");
+    import("truncate -s 200 tree/sub/old; touch tree/a tree/b").failed(1, "/data may hold 5 files");
+    assert_eq!(cluster.sh("pactfs ls -R /"), "data\ndata/sub\ndata/sub/old\n");
+    import("rm tree/b").succeeded();
+}

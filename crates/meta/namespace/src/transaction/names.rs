@@ -3,6 +3,7 @@
 use pactfs_types::acl::Acls;
 use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
+use pactfs_types::drafts::{is_draft_folder, is_draft_name};
 use pactfs_types::op::{IfExists, Kind, REMOVED_FOLDER, Removal};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
 
@@ -315,6 +316,9 @@ impl Transaction {
                 folders.push((source, copy, inode.clone(), Some(last.clone())));
             }
             for (name, child) in page {
+                if self.is_closed_draft(&name, child)? {
+                    continue;
+                }
                 self.check_not_misled(&place, child.inode, Some(access_to_copy(child.kind)))?;
                 let (child_copy, child_inode) =
                     self.clone_inode(child, (copy, &inode), &target.folder, from, &mut times)?;
@@ -333,6 +337,12 @@ impl Transaction {
         }
         self.set_name(target.folder_id(), name, Some(top));
         Ok(())
+    }
+
+    /// Another user's unfinished copy is no part of the tree around it, and must not keep that from being copied.
+    fn is_closed_draft(&mut self, name: &str, entry: DirEntry) -> Result<bool> {
+        let inode = is_draft_name(name).then(|| self.read_inode(entry.inode)).transpose()?;
+        Ok(inode.is_some_and(|it| is_draft_folder(name, it.kind, it.mode) && !self.owns(&it)))
     }
 
     /// A link that replaced the file which it leads to would leave nothing of that file.

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use pactfs_client::Files;
 use pactfs_types::acl::{Acl, AclChange, rights_text};
-use pactfs_types::op::{Answer, AttributeChange, Detail, Fields, Kind, Op, Stat};
+use pactfs_types::op::{Answer, AttributeChange, Fields, Kind, Op, Stat};
 use pactfs_types::{Error, ErrorKind, FsPath, InodeId};
 use serde_json::{Value, json};
 
@@ -16,7 +16,7 @@ use self::edits::{Edits, parse_entries};
 use super::inspect::At;
 use crate::context::{Context, joined_socket, refuse_under_transaction};
 use crate::output;
-use crate::walk::walk;
+use crate::walk::walk_published;
 
 const CHANGES_AT_ONCE: usize = 1024;
 
@@ -66,7 +66,8 @@ struct Found {
     is_given: bool,
 }
 
-/// Each folder comes before what it holds. Symbolic links below the `paths` are left out. `files` must be consistent.
+/// Each folder comes before what it holds. Symbolic links below the `paths` are left out, and so are drafts, which must
+/// stay private. `files` must be consistent.
 async fn find(files: &Files, paths: &[FsPath], is_recursive: bool, mut visit: impl FnMut(Found)) -> Result<(), Error> {
     for path in paths {
         let stat = files.stat_fields(path, true, Fields::Basic).await?;
@@ -74,7 +75,7 @@ async fn find(files: &Files, paths: &[FsPath], is_recursive: bool, mut visit: im
         visit(Found { path: path.clone(), stat, is_given: true });
         let mut joined = Ok(());
         if is_tree {
-            walk(files, path, Detail::Fields(Fields::Basic), |folder, entry| {
+            walk_published(files, path, Fields::Basic, |folder, entry| {
                 match (folder.path.join(&entry.name), entry.stat) {
                     (Ok(path), Some(stat)) if stat.kind != Kind::Symlink => {
                         visit(Found { path, stat, is_given: false })
