@@ -230,8 +230,8 @@ def test_memory_does_not_grow_with_a_stream(cluster: Cluster, ada: User, bucket:
         assert hashlib.file_digest(begin_reply(send_head("GET", url, ada.sign("GET", url, {}))), "sha1").digest() == sha1
         status = dict(line.split(":") for line in Path(f"/proc/{process.pid}/status").read_text().splitlines())
         kib = {name: int(status[name].split()[0]) for name in ["VmHWM", "RssFile"]}
-        # The pages of an unoptimised program's code are no part of it. It takes 31 MiB, and up to 66 if a datanode lags.
-        assert kib["VmHWM"] - kib["RssFile"] < 96 * 1024
+        # The pages of an unoptimised program's code are no part of it.
+        assert kib["VmHWM"] - kib["RssFile"] < 64 * 1024
     ada.s3.delete_object(Bucket=bucket, Key="x")
 
 

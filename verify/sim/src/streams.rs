@@ -46,6 +46,10 @@ pub fn adjust(knobs: &mut Knobs, dice: &Dice) {
         stream_parts_max: dice.pick(&[2, 64, 64]),
         ..Options::default()
     };
+    if knobs.options.stretch_parts == 2 {
+        // The writer then runs out of memory for a copy that lags, as a gateway does.
+        knobs.options.lagging_parts_max = 2;
+    }
     for datanode in &mut knobs.datanodes {
         datanode.tunables.kept_idle_max = dice.pick(&[KEPT_IDLE_MAX, STORY_TIME]);
         datanode.tunables.queue_bytes_max = dice.pick(&[3 << 20, 64 << 20, 64 << 20]);

@@ -76,7 +76,7 @@ pub struct Options {
     pub outages: Option<pactfs_net::Outages>,
     /// The client's machine. Its datanodes are preferred, and `txn list` names it.
     pub near: Option<String>,
-    /// Whether to read from that machine's datanodes through a Unix socket, and so without a cipher.
+    /// Whether to read from and write to that machine's datanodes through a Unix socket, and so without a cipher.
     pub local_reads: bool,
     /// How often the session's lease is renewed.
     pub renew_every: Duration,
@@ -104,6 +104,8 @@ pub struct Options {
     pub upload_bytes_max: u32,
     /// A stream is sent and synced in stretches of this many parts of 1 MiB. Its writer waits while two are not yet safe.
     pub stretch_parts: u32,
+    /// The most further parts that one stream holds for a copy that lags. Past that it goes on without the copy.
+    pub lagging_parts_max: u32,
     /// The most parts that all streams together hold in memory.
     pub stream_parts_max: u32,
     /// The most memory for the bytes of files that transactions read in small pieces. It is given back when they stop.
@@ -151,6 +153,7 @@ impl Default for Options {
             buffer_bytes_max: 64 << 20,
             upload_bytes_max: 48 << 20,
             stretch_parts: 16,
+            lagging_parts_max: 96,
             stream_parts_max: 512,
             cache_bytes_max: 64 << 20,
             map_extents: pactfs_types::file_map::MAP_EXTENTS_MAX,

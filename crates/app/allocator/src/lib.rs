@@ -16,7 +16,7 @@ use rustix::mm::{Advice, madvise};
 
 pub use self::large::keep_spares;
 use self::large::{HUGE_PAGE_BYTES, Large};
-pub use self::pool::pool_buffers;
+pub use self::pool::{pool_buffers, pool_only_parts};
 use self::recent::{Class, WORD_BYTES, mi_free};
 
 const HUGE_HEAP_BYTES: usize = 512 << 20;

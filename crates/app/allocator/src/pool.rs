@@ -7,7 +7,7 @@
 use std::alloc::Layout;
 use std::convert::Infallible;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ const RELEASE_GAP: Duration = Duration::from_secs(5);
 
 /// Null until somebody has undertaken to release its pages.
 static START: AtomicPtr<u8> = AtomicPtr::new(null_mut());
+/// Smaller buffers come from the heap.
+static TAKEN_BYTES_MIN: AtomicUsize = AtomicUsize::new(BYTES_MIN);
 /// Nothing is allocated under this lock. It is not `parking_lot`'s, which allocates while it holds the queues that its own locks need.
 static MAP: Mutex<[Chunk; CHUNKS]> = Mutex::new([Chunk { held: 0, recent: 0, resident: 0 }; CHUNKS]);
 
@@ -51,6 +53,13 @@ pub async fn pool_buffers() -> Infallible {
         tokio::time::sleep(RELEASE_GAP).await;
         release();
     }
+}
+
+/// As [`pool_buffers`], but only for those of over half a MiB. It is for a process that keeps hundreds of smaller ones for long.
+/// Those would gain nothing, and on a virtual machine each new huge page can hold up its thread for many milliseconds.
+pub async fn pool_only_parts() -> Infallible {
+    TAKEN_BYTES_MIN.store(512 << 10, Ordering::Relaxed);
+    pool_buffers().await
 }
 
 /// Refusal costs only speed.
@@ -98,7 +107,7 @@ fn suits(bytes: usize) -> bool {
 /// Gives nothing if the pool is closed or full, or not for such an object.
 #[inline]
 pub fn take(layout: Layout) -> Option<*mut u8> {
-    if suits(layout.size()) && layout.align() <= UNIT_BYTES {
+    if wants(layout.size()) && layout.align() <= UNIT_BYTES {
         take_units(layout.size().div_ceil(UNIT_BYTES))
     } else {
         None
@@ -132,7 +141,7 @@ pub fn holds(object: *mut u8, bytes: usize) -> bool {
 
 /// Whether it is open, and would be asked for an object of this size.
 pub fn wants(bytes: usize) -> bool {
-    suits(bytes) && !START.load(Ordering::Acquire).is_null()
+    suits(bytes) && bytes >= TAKEN_BYTES_MIN.load(Ordering::Relaxed) && !START.load(Ordering::Acquire).is_null()
 }
 
 /// Frees the object if it is the pool's, and says whether it was.

@@ -111,6 +111,9 @@ pub fn block_on(threads: Threads, work: impl Future<Output = Result<()>>) -> Res
     builder.worker_threads(cores().min(threads as usize));
     run_on(builder, async {
         tokio::spawn(pactfs_allocator::keep_spares());
+        if matches!(threads, Threads::Many) {
+            tokio::spawn(pactfs_allocator::pool_buffers());
+        }
         work.await
     })
 }

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk, PartSum};
+use pactfs_types::checksum::{self, CHUNK_BYTES, Chunk, PartSum, SumKind};
 use zstd_safe::{CCtx, CParameter, DCtx, ParamSwitch};
 
 /// Less than this takes one page of a disk either way.
@@ -127,8 +127,8 @@ impl StoredChunks {
     }
 
     /// For chunks that are one whole part of their block.
-    pub fn part_sum(&self) -> PartSum {
-        PartSum::of(&self.table, &self.body)
+    pub fn part_sum(&self, kind: SumKind) -> PartSum {
+        kind.part_sum(&self.table, &self.body)
     }
 
     /// Each chunk's stored bytes, and how many it stands for.

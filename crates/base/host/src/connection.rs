@@ -10,6 +10,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use pactfs_types::{Format, Identity};
 
+use crate::FileSpan;
+
+/// A large body is received so far into a page, as a block's part lies in its file. So it can be [written](crate::File::write_past_cache)
+/// without a copy.
+pub const BULK_BODY_PAGE_OFFSET: usize = 256;
+
 /// The most bytes in a frame. A peer that announces more is disconnected.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
@@ -80,6 +86,16 @@ pub trait FrameSender: Send + Sync + 'static {
     /// As [`Self::send`], but the frame may wait for [`Self::flush`]. Together they spare the waking of another task.
     fn queue(&self, frame: Frame) {
         self.send(frame);
+    }
+    /// As [`Self::queue`], for a frame whose body goes on with these ranges of files. Any that cannot be read is sent as zeros.
+    fn queue_with_spans(&self, frame: Frame, spans: Vec<FileSpan>) {
+        let mut body = frame.body.to_vec();
+        for FileSpan { file, offset, bytes } in spans {
+            if file.read_onto(offset, bytes, &mut body).is_err() {
+                body.resize(body.len() + bytes, 0);
+            }
+        }
+        self.queue(Frame { body: body.into(), ..frame });
     }
     /// Writes what is queued on the caller's thread, as far as that needs no waiting. The rest follows by itself.
     fn flush(&self) {}

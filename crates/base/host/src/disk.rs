@@ -5,6 +5,7 @@
 //! Anything later may be kept, lost or torn.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 /// A file takes room on its disk in these.
@@ -79,6 +80,22 @@ pub trait File: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Writes `head` and `body` end to end, at the start of a page, and perhaps zeros to the end of their last page. Where it can,
+    /// it leaves them out of the page cache. They still need a `sync`.
+    fn write_past_cache(&self, offset: u64, head: &[u8], body: &[u8]) -> io::Result<()> {
+        self.write_pieces_at(offset, &[head, body])
+    }
+
+    /// Whether all of a range could be read just now without waiting for the disk. A task may call this directly.
+    fn is_cached(&self, _offset: u64, _bytes: usize) -> bool {
+        false
+    }
+
+    /// For `sendfile`.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
     /// Has the disk take what was written to a range, and waits for that. It promises nothing, but leaves less for the
     /// next `sync`, which may then fail to repeat an error given here.
     fn write_back(&self, _offset: u64, _bytes: u64) -> io::Result<()> {
@@ -102,6 +119,13 @@ pub trait File: Send + Sync + 'static {
         self.read_at(0, &mut content)?;
         Ok(content)
     }
+}
+
+/// A range of a file that has just been found in the page cache.
+pub struct FileSpan {
+    pub file: Arc<dyn File>,
+    pub offset: u64,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

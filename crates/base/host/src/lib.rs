@@ -14,8 +14,9 @@
 
 mod bulkhead;
 mod connection;
+mod direct;
 mod disk;
-#[expect(unsafe_code, reason = "it starts write-back, and reads into uninitialised memory")]
+#[expect(unsafe_code, reason = "it starts write-back, asks what is cached, and reads into uninitialised memory")]
 mod local_disk;
 #[expect(unsafe_code, reason = "it calls sysconf")]
 mod memory;
@@ -23,8 +24,10 @@ mod runtime;
 mod tokio_runtime;
 
 pub use bulkhead::Bulkhead;
-pub use connection::{Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network};
-pub use disk::{Disk, DiskSpace, File, PAGE_BYTES, open_durable, replace_file};
+pub use connection::{
+    BULK_BODY_PAGE_OFFSET, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender, Listener, Network,
+};
+pub use disk::{Disk, DiskSpace, File, FileSpan, PAGE_BYTES, open_durable, replace_file};
 pub use futures::future::BoxFuture;
 pub use local_disk::LocalDisk;
 pub use memory::{memory_bytes, memory_limit_bytes};

@@ -9,7 +9,7 @@
 use std::fs::{self, TryLockError};
 use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use crate::{Disk, DiskSpace, File, replace_file};
+use crate::{Disk, DiskSpace, File, direct, replace_file};
 
 const OWNER_FILE: &str = "owner";
 
@@ -219,6 +219,31 @@ impl File for fs::File {
             let step = NonZeroU64::new(STEP_BYTES.min(bytes - done));
             _ = rustix::fs::fadvise(self, offset + done, step, Advice::WillNeed);
         }
+    }
+
+    fn write_past_cache(&self, offset: u64, head: &[u8], body: &[u8]) -> io::Result<()> {
+        if direct::write(self, offset, head, body)? { Ok(()) } else { self.write_pieces_at(offset, &[head, body]) }
+    }
+
+    /// `cachestat` would be one call, but it is new, and counts pages that are still being read.
+    fn is_cached(&self, offset: u64, bytes: usize) -> bool {
+        // SAFETY: it only returns a number.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        let skipped = offset as usize % page_bytes;
+        let (start, bytes) = ((offset - skipped as u64) as i64, skipped + bytes);
+        let mut pages = vec![0; bytes.div_ceil(page_bytes)];
+        // SAFETY: the mapping is new, is never touched, and is gone again at the end. `pages` has a byte for each of its pages.
+        let is_known = unsafe {
+            let mapping =
+                libc::mmap(std::ptr::null_mut(), bytes, libc::PROT_NONE, libc::MAP_SHARED, self.as_raw_fd(), start);
+            mapping != libc::MAP_FAILED
+                && (libc::mincore(mapping, bytes, pages.as_mut_ptr()), libc::munmap(mapping, bytes)) == (0, 0)
+        };
+        is_known && pages.iter().all(|page| page & 1 == 1)
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
     }
 
     fn write_back(&self, offset: u64, bytes: u64) -> io::Result<()> {

@@ -18,16 +18,20 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::task::AtomicWaker;
-use pactfs_host::{BoxFuture, Connection, FRAME_BYTES_MAX, Frame, FrameReceiver, FrameSender};
+use pactfs_host::{
+    BULK_BODY_PAGE_OFFSET, BoxFuture, Connection, FRAME_BYTES_MAX, FileSpan, Frame, FrameReceiver, FrameSender,
+    PAGE_BYTES,
+};
 use pactfs_types::{Format, Identity};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::formats;
 use crate::shares::{Held, ResourceShare};
 use crate::socket::AwaitedBytes;
+use crate::spans::{Outlet, QueuedSpan};
 
 /// About what an idle connection takes, with its TLS state.
 const IDLE_BYTES: usize = 32 << 10;
@@ -37,6 +41,8 @@ const QUEUE_BYTES_MAX: usize = 8 << 20;
 const UNREAD_BYTES_MAX: usize = 512 << 20;
 /// Parts of frames below this size are gathered in a buffer, on both ends; larger ones bypass it.
 const GATHER_BYTES: usize = 16 << 10;
+/// A body of this size is received at [`BULK_BODY_PAGE_OFFSET`].
+const PLACED_BYTES_MIN: usize = 256 << 10;
 
 /// The call number of the word that a frame is still arriving.
 const STILL_ARRIVING: u64 = u64::MAX;
@@ -46,14 +52,13 @@ const STILL_ARRIVING_LIFE: Duration = Duration::from_secs(15);
 
 /// Frames that are arriving, and those that wait to be written, count against `share`.
 pub(crate) fn connection(
-    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    (reader, writer): (impl AsyncRead + Unpin + Send + 'static, impl Outlet),
     awaited: AwaitedBytes,
     peer: Identity,
     format: Format,
     share: ResourceShare,
 ) -> Connection {
     let peer = Arc::new(peer);
-    let (reader, writer) = tokio::io::split(stream);
     let idle = share.hold(IDLE_BYTES);
     let outbox = Arc::new(SendQueue { share, awaited: awaited.clone(), ..SendQueue::default() });
     let sender = outbox.clone();
@@ -114,7 +119,7 @@ impl Wake for Writer {
 
 #[derive(Default)]
 struct QueuedFrames {
-    frames: Vec<(Frame, Held)>,
+    frames: Vec<(Frame, Vec<QueuedSpan>, Held)>,
     /// Whether the writer's task has been woken for them.
     is_announced: bool,
     /// Counts frames being written too.
@@ -131,19 +136,19 @@ impl SendQueue {
         self.drained.notify_waiters();
     }
 
-    fn push(&self, frame: Frame, announce: bool) {
+    fn push(&self, frame: Frame, spans: Vec<QueuedSpan>, announce: bool) {
         let mut queue = self.queue.lock();
         if queue.closed {
             return;
         }
-        queue.bytes += size_of(&frame);
-        let Some(held) = self.share.hold(size_of(&frame)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
+        queue.bytes += size_of(&frame, &spans);
+        let Some(held) = self.share.hold(size_of(&frame, &spans)).filter(|_| queue.bytes <= UNREAD_BYTES_MAX) else {
             tracing::warn!("closing a connection whose peer does not read its answers");
             queue.is_overrun = true;
             drop(queue);
             return self.close();
         };
-        queue.frames.push((frame, held));
+        queue.frames.push((frame, spans, held));
         let is_first = announce && !std::mem::replace(&mut queue.is_announced, true);
         drop(queue);
         if is_first {
@@ -152,7 +157,7 @@ impl SendQueue {
     }
 
     /// It needs no waker, since whoever adds a frame sees to it that the writer is advanced.
-    fn take_frames(&self) -> Poll<Vec<(Frame, Held)>> {
+    fn take_frames(&self) -> Poll<Vec<(Frame, Vec<QueuedSpan>, Held)>> {
         let mut queue = self.queue.lock();
         queue.is_announced = false;
         if queue.frames.is_empty() { Poll::Pending } else { Poll::Ready(std::mem::take(&mut queue.frames)) }
@@ -168,8 +173,8 @@ impl SendQueue {
     }
 }
 
-fn size_of(frame: &Frame) -> usize {
-    PREFIX_BYTES + frame.head.len() + frame.body.len()
+fn size_of(frame: &Frame, spans: &[QueuedSpan]) -> usize {
+    PREFIX_BYTES + frame.head.len() + frame.body.len() + spans.iter().map(QueuedSpan::bytes_left).sum::<usize>()
 }
 
 impl FrameSender for SendQueue {
@@ -178,11 +183,15 @@ impl FrameSender for SendQueue {
     }
 
     fn send(&self, frame: Frame) {
-        self.push(frame, true);
+        self.push(frame, Vec::new(), true);
     }
 
     fn queue(&self, frame: Frame) {
-        self.push(frame, false);
+        self.push(frame, Vec::new(), false);
+    }
+
+    fn queue_with_spans(&self, frame: Frame, spans: Vec<FileSpan>) {
+        self.push(frame, spans.into_iter().map(QueuedSpan::new).collect(), false);
     }
 
     fn flush(&self) {
@@ -221,16 +230,16 @@ impl FrameSender for SendQueue {
     }
 }
 
-async fn write_all(outbox: &SendQueue, writer: impl AsyncWrite) -> io::Result<()> {
-    let mut writer = pin!(writer);
+async fn write_all(outbox: &SendQueue, mut writer: impl Outlet) -> io::Result<()> {
     loop {
         let frames = poll_fn(|_| outbox.take_frames()).await;
-        let small_bytes = frames.iter().map(|(frame, _)| size_of(frame).min(GATHER_BYTES)).sum::<usize>();
+        let small_bytes = frames.iter().map(|(frame, ..)| size_of(frame, &[]).min(GATHER_BYTES)).sum::<usize>();
         let (mut gathered, mut bytes) = (Vec::with_capacity(small_bytes.min(5 * GATHER_BYTES)), 0);
-        for (frame, _held) in frames {
+        for (frame, spans, _held) in frames {
+            let frame_bytes = size_of(&frame, &spans);
             gathered.put_u64_le(frame.call);
             gathered.put_u32_le(frame.head.len() as u32);
-            gathered.put_u32_le(frame.body.len() as u32);
+            gathered.put_u32_le((frame_bytes - PREFIX_BYTES - frame.head.len()) as u32);
             for part in [&frame.head, &frame.body] {
                 if part.len() < GATHER_BYTES {
                     gathered.extend_from_slice(part);
@@ -245,11 +254,17 @@ async fn write_all(outbox: &SendQueue, writer: impl AsyncWrite) -> io::Result<()
                     gathered.clear();
                 }
             }
+            for mut span in spans {
+                while span.bytes_left() > 0 {
+                    let written = Box::pin(span.write_some(&mut writer, &mut gathered)).await?;
+                    outbox.bulk_bytes.fetch_add(written as u64, Ordering::Relaxed);
+                }
+            }
             if gathered.len() >= 4 * GATHER_BYTES {
                 writer.write_all(&gathered).await?;
                 gathered.clear();
             }
-            bytes += size_of(&frame);
+            bytes += frame_bytes;
             if bytes >= 4 * GATHER_BYTES {
                 outbox.written(std::mem::take(&mut bytes));
             }
@@ -276,6 +291,8 @@ struct Receiver<R> {
 struct Arriving {
     call: u64,
     head_bytes: usize,
+    /// `content` begins with this much, and `total_bytes` counts it.
+    padding_bytes: usize,
     total_bytes: usize,
     content: Vec<u8>,
     /// Since when the peer has been told nothing of it, if it has had to be waited for.
@@ -335,6 +352,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         // An upgrade may have been finalized since the handshake.
         let frame = self.arriving.take().filter(|_| !formats::is_outdated(&self.peer, self.format))?;
         let mut body = Bytes::from(frame.content);
+        body.advance(frame.padding_bytes);
         Some(Frame { call: frame.call, head: body.split_to(frame.head_bytes), body })
     }
 
@@ -359,9 +377,22 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             tracing::warn!("closing a connection whose user has too many frames under way");
             return None;
         };
-        let mut content = Vec::with_capacity(total_bytes);
+        let page_bytes = if total_bytes - head_bytes >= PLACED_BYTES_MIN { PAGE_BYTES } else { 1 };
+        let mut content = Vec::<u8>::with_capacity(total_bytes + page_bytes - 1);
+        let padding_bytes = BULK_BODY_PAGE_OFFSET.wrapping_sub(content.as_ptr().addr() + head_bytes) % page_bytes;
+        content.resize(padding_bytes, 0);
         content.put((&mut self.buffer).take(total_bytes));
-        Some(Arriving { call, head_bytes, total_bytes, content, untold_since: None, is_slow: false, _held })
+        let total_bytes = total_bytes + padding_bytes;
+        Some(Arriving {
+            call,
+            head_bytes,
+            padding_bytes,
+            total_bytes,
+            content,
+            untold_since: None,
+            is_slow: false,
+            _held,
+        })
     }
 }
 
@@ -387,7 +418,7 @@ mod tests {
 
     fn connect(stream: tokio::io::DuplexStream) -> Connection {
         connection(
-            stream,
+            tokio::io::split(stream),
             AwaitedBytes::default(),
             Identity::new(Role::User, "ada"),
             Format::FIRST,
@@ -444,6 +475,30 @@ mod tests {
                 calls |= b.receiver.receive().await.unwrap().call;
             }
             assert_eq!(calls, 7);
+        }
+    }
+
+    #[tokio::test]
+    async fn spans_follow_the_body_by_either_way_and_what_a_file_lacks_is_zeros() {
+        let content = Vec::from_iter((0..3 << 20).map(|at| (at % 251) as u8));
+        let file: Arc<dyn pactfs_host::File> = Arc::new(tempfile::tempfile().unwrap());
+        file.write_at(0, &content).unwrap();
+        let (unix, other) = (tokio::net::UnixStream::pair().unwrap(), tokio::io::duplex(777));
+        let local = |end: tokio::net::UnixStream| {
+            let ada = Identity::new(Role::User, "ada");
+            connection(end.into_split(), AwaitedBytes::default(), ada, Format::FIRST, ResourceShare::default())
+        };
+        for (a, mut b) in [(local(unix.0), local(unix.1)), (connect(other.0), connect(other.1))] {
+            let span = |(offset, bytes)| FileSpan { file: file.clone(), offset, bytes };
+            let frame = Frame { call: 1, head: "head".into(), body: "body".into() };
+            a.sender.queue_with_spans(frame, [(5, 2 << 20), (4 << 20, 300_000), (0, 7)].map(span).into());
+            a.sender.send(Frame { call: 2, ..Frame::default() });
+            let Frame { head, body, .. } = b.receiver.receive().await.unwrap();
+            assert!(
+                head == "head" && body == [b"body", &content[5..][..2 << 20], &[0; 300_000], &content[..7]].concat()
+            );
+            assert_eq!(body.as_ptr().addr() % PAGE_BYTES, BULK_BODY_PAGE_OFFSET);
+            assert_eq!(b.receiver.receive().await.unwrap().call, 2);
         }
     }
 

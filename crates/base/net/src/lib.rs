@@ -27,6 +27,7 @@ mod shared_port;
 mod shares;
 #[expect(unsafe_code, reason = "it sets a socket's low-water mark")]
 mod socket;
+mod spans;
 mod stream;
 mod tls;
 mod visitor;

@@ -105,6 +105,7 @@ fn listen(name: &str) -> io::Result<UnixListener> {
 
 async fn connect(offer: &LocalOffer) -> io::Result<UnixStream> {
     let mut stream = UnixStream::connect(format!("\0{}", offer.name)).await?;
+    _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES);
     stream.write_all(&offer.secret).await.map(|()| stream)
 }
 

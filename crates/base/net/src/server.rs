@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use pactfs_host::{Connection, FRAME_BYTES_MAX, Frame, FrameSender, Host, Listener, Task};
+use pactfs_host::{Connection, FRAME_BYTES_MAX, FileSpan, Frame, FrameSender, Host, Listener, Task};
 use pactfs_types::wire::{self, Protocol};
 use pactfs_types::{Format, Identity};
 use parking_lot::Mutex;
@@ -44,6 +44,7 @@ pub struct Call<P: Protocol> {
 pub struct Reply<P: Protocol> {
     response: P::Response,
     body: Bytes,
+    spans: Vec<FileSpan>,
 }
 
 impl<P: Protocol> Reply<P> {
@@ -52,11 +53,16 @@ impl<P: Protocol> Reply<P> {
     }
 
     pub fn with_body(response: P::Response, body: Bytes) -> Self {
-        Self { response, body }
+        Self { response, body, spans: Vec::new() }
     }
 
-    fn into_frame(self, call: u64, format: Format) -> Frame {
-        Frame { call, head: format.encode(&self.response), body: self.body }
+    /// See [`FrameSender::queue_with_spans`].
+    pub fn followed_by(self, spans: Vec<FileSpan>) -> Self {
+        Self { spans, ..self }
+    }
+
+    fn into_frame(self, call: u64, format: Format) -> (Frame, Vec<FileSpan>) {
+        (Frame { call, head: format.encode(&self.response), body: self.body }, self.spans)
     }
 }
 
@@ -197,9 +203,9 @@ async fn answer_calls<P, H, F>(
         let frame = tokio::select! {
             biased;
             Some((answer, weight)) = begun.calls.next() => {
-                let Frame { body, .. } = &answer;
-                let is_bulky = body.len() >= BULKY_BYTES_MIN;
-                sender.queue(answer);
+                let (answer, spans): (Frame, Vec<FileSpan>) = answer;
+                let is_bulky = answer.body.len() >= BULKY_BYTES_MIN || !spans.is_empty();
+                if spans.is_empty() { sender.queue(answer) } else { sender.queue_with_spans(answer, spans) }
                 if is_bulky {
                     sender.flush();
                 }

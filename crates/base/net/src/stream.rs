@@ -182,7 +182,13 @@ mod tests {
         let (ours, theirs) = tokio::io::duplex(1 << 16);
         let [ours, theirs] = [ours, theirs].map(|end| {
             let peer = Identity::new(Role::Worker, "w");
-            framing::connection(end, Default::default(), peer, pactfs_types::Formats::KNOWN.newest, Default::default())
+            framing::connection(
+                tokio::io::split(end),
+                Default::default(),
+                peer,
+                pactfs_types::Formats::KNOWN.newest,
+                Default::default(),
+            )
         });
         (Stream::over(ours), theirs)
     }

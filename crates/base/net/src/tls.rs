@@ -381,10 +381,13 @@ async fn established(mut stream: TlsStream<Socket>, revoked: &Revoked, shares: &
             TlsStream::Server(_) => local::offer(&mut stream, Ends { caller: theirs, server: ours }).await?,
         };
         if let Some(moved) = moved {
-            return Ok(Connection { detects_cuts, ..framing::connection(moved, awaited, peer, format, share) });
+            return Ok(Connection {
+                detects_cuts,
+                ..framing::connection(moved.into_split(), awaited, peer, format, share)
+            });
         }
     }
-    Ok(Connection { detects_cuts, ..framing::connection(stream, awaited, peer, format, share) })
+    Ok(Connection { detects_cuts, ..framing::connection(tokio::io::split(stream), awaited, peer, format, share) })
 }
 
 fn no_common_format() -> io::Error {

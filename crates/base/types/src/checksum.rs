@@ -6,7 +6,7 @@
 //! Each chunk's sum also covers the block's id and the chunk's place, so intact bytes from the wrong place fail too.
 //!
 //! Those sums are CRCs, which find accidents. A writer can give any two texts the same CRC, so whether two copies hold
-//! the same bytes is told by a [`BlockSum`], which is cryptographic.
+//! the same bytes is told by a [`BlockSum`], which is cryptographic. docs/internals/block-sums.md has the argument.
 
 use std::fmt;
 use std::ops::Range;
@@ -61,12 +61,40 @@ pub fn stored_bytes(table: &[Chunk]) -> usize {
     table.iter().map(|chunk| chunk.stored_bytes as usize).sum()
 }
 
-/// The BLAKE3 hash of one part of a block. Parts reach a datanode in any order, so each is hashed alone.
+/// How a [`BlockSum`] is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SumKind {
+    /// A BLAKE3 hash of the bytes, which anybody can make. It costs as much as encrypting them twice.
+    #[default]
+    Plain,
+    /// Since format 8. A hash of the chunks' tables, which anybody can make, and a tag of the bytes, which only datanodes can.
+    Keyed,
+}
+
+impl SumKind {
+    /// The sum of one whole part, without any tag. `stored` is the bytes of the chunks that `table` describes, end to end.
+    pub fn part_sum(self, table: &[Chunk], stored: &[u8]) -> PartSum {
+        match self {
+            Self::Plain => PartSum::of(table, stored),
+            Self::Keyed => PartSum::of(table, &[]).with_tag([0; _]),
+        }
+    }
+
+    /// The sum of a block, without any tag.
+    pub fn block_sum(self, parts: impl IntoIterator<Item = PartSum>) -> BlockSum {
+        match self {
+            Self::Plain => BlockSum::of(parts),
+            Self::Keyed => BlockSum::of(parts.into_iter().map(|part| part.with_tag([0; _]))).with_tag([0; _]),
+        }
+    }
+}
+
+/// The sum of one part of a block. Parts reach a datanode in any order, so each is summed alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PartSum([u8; blake3::OUT_LEN]);
+pub struct PartSum(pub [u8; blake3::OUT_LEN]);
 
 impl PartSum {
-    /// `stored` is the bytes of the chunks that `table` describes, end to end.
+    /// A [plain](SumKind::Plain) one.
     pub fn of(table: &[Chunk], stored: &[u8]) -> Self {
         // The bytes come first, since only an input that is aligned is hashed at full speed.
         let mut hash = blake3::Hasher::new();
@@ -75,27 +103,54 @@ impl PartSum {
         hash.update(&Vec::from_iter(words.flat_map(u32::to_le_bytes)));
         Self(hash.finalize().into())
     }
-}
 
-/// The checksum of a whole block: the start of the BLAKE3 hash of its parts' sums.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct BlockSum(pub [u8; Self::BYTES]);
-
-impl BlockSum {
-    /// All that a datanode's table of copies has room for. Finding two blocks with one sum takes about 2^76 hashes.
-    pub const BYTES: usize = 19;
-
-    pub fn of(parts: impl IntoIterator<Item = PartSum>) -> Self {
-        let mut hash = blake3::Hasher::new();
-        parts.into_iter().for_each(|part| _ = hash.update(&part.0));
-        Self(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    /// Puts a tag in place of its second half.
+    pub fn with_tag(mut self, tag: [u8; 16]) -> Self {
+        self.0[16..].copy_from_slice(&tag);
+        self
     }
 }
 
-/// As a string of bytes, which is one value in a request's ration of them.
+/// The checksum of a whole block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockSum(pub [u8; Self::BYTES], pub SumKind);
+
+impl BlockSum {
+    /// All that a datanode's table of copies has room for. Finding two blocks with one plain sum takes about 2^76 hashes.
+    pub const BYTES: usize = 19;
+    const TAG_BYTES: usize = 12;
+    const TAG_AT: usize = Self::BYTES - Self::TAG_BYTES;
+
+    /// A [plain](SumKind::Plain) one: the start of the BLAKE3 hash of its parts' sums.
+    pub fn of(parts: impl IntoIterator<Item = PartSum>) -> Self {
+        let mut hash = blake3::Hasher::new();
+        parts.into_iter().for_each(|part| _ = hash.update(&part.0));
+        Self(*hash.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"), SumKind::Plain)
+    }
+
+    pub fn kind(self) -> SumKind {
+        self.1
+    }
+
+    /// A [keyed](SumKind::Keyed) one, with this tag in place of its last bytes.
+    pub fn with_tag(mut self, tag: [u8; Self::TAG_BYTES]) -> Self {
+        self.0[Self::TAG_AT..].copy_from_slice(&tag);
+        Self(self.0, SumKind::Keyed)
+    }
+
+    /// Whether they are equal but for their tags. That finds accidents. Only `==` finds a writer who cheats.
+    pub fn agrees_with(self, other: Self) -> bool {
+        let untagged = |sum: Self| if sum.kind() == SumKind::Keyed { sum.with_tag([0; _]) } else { sum };
+        untagged(self) == untagged(other)
+    }
+}
+
+/// As a string of bytes, which is one value in a request's ration of them. A keyed one has a byte more.
 impl Serialize for BlockSum {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        let mut bytes = [1; Self::BYTES + 1];
+        bytes[..Self::BYTES].copy_from_slice(&self.0);
+        serializer.serialize_bytes(&bytes[..Self::BYTES + usize::from(self.kind() == SumKind::Keyed)])
     }
 }
 
@@ -115,7 +170,7 @@ impl de::Visitor<'_> for BlockSum {
     /// One of another length is cut or padded. Like any other wrong sum, it then matches no block.
     fn visit_bytes<E>(mut self, bytes: &[u8]) -> Result<Self, E> {
         self.0.iter_mut().zip(bytes).for_each(|(ours, byte)| *ours = *byte);
-        Ok(self)
+        Ok(Self(self.0, if bytes.len() > Self::BYTES { SumKind::Keyed } else { SumKind::Plain }))
     }
 }
 

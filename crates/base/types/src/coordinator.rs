@@ -223,9 +223,8 @@ pub enum Response {
         lease_ms: u64,
         /// For no bytes. It is only to be shown with a [`SideRead`].
         ticket: Signed<ReadTicket>,
-        /// Whether the format in force lets a block be sent before its end is known.
-        #[serde(with = "Since::<3>")]
-        may_stream: bool,
+        /// The format in force, which says how the session's blocks may be stored.
+        format: crate::Format,
     },
     Renewed {
         /// Those of the renewed transactions that someone else has aborted.

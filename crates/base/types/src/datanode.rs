@@ -6,11 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::block_manager::StoredCopy;
-use crate::checksum::{BlockSum, Chunk};
+use crate::checksum::{BlockSum, Chunk, SumKind};
 use crate::coding::Fragment;
 use crate::format::Since;
 use crate::history::CommitMark;
-use crate::routes::{GetPiece, RoutedBlock, Sharing};
+use crate::routes::{GetPiece, LinkSpeed, RoutedBlock, Sharing};
 use crate::ticket::{Claim, ExtentProof, PagesTicket, ReadTicket, Receipt, Signed, WriteTicket};
 use crate::{BlockId, NodeName, wire};
 
@@ -38,7 +38,8 @@ pub enum Request {
     /// While it has some, the ticket need not name it.
     Put(Put),
     /// Answered by `Ranges`, with the bytes of those that succeeded end to end as the body. The datanode checks
-    /// the sums too, so rot is refused as `Corrupt` and reported to the coordinator without the reader's help.
+    /// the sums too, unless the reader [spares it that](BlockRange::may_be_unchecked). Rot is then refused as `Corrupt`, and
+    /// reported to the coordinator.
     Get(Vec<BlockRange>),
     /// Asks for a receipt of the present incarnation for a block stored earlier. Answered by `Stored`.
     SignAgain(Signed<WriteTicket>),
@@ -67,8 +68,8 @@ pub enum Request {
     GetRouted(Vec<RoutedRange>),
     /// One hop of a routed read, which is only for datanodes. Answered by `Piece`.
     GetPiece(GetPiece),
-    /// Probes a datanode that is asked for pieces. Answered by `IntakeDelay`.
-    AskIntakeDelay,
+    /// Probes a datanode that is asked for pieces. Answered by `LinkSpeed`.
+    AskLinkSpeed,
     /// Since format 4. As `Put`, for a part of a fragment. Answered by `PartTaken`, or by `Fragment` with no chunks. This and
     /// `GetFragment` are only for datanodes, which have the tickets' key and so need show no ticket.
     PutFragment(PutFragment),
@@ -76,6 +77,9 @@ pub enum Request {
     GetFragment(GetFragment),
     /// Since format 7. Answered by `Witnessed` once the mark is durable.
     Witness(Signed<CommitMark>),
+    /// As `Get`, for a repair, and only from a copy that has this very checksum. It is only for datanodes, since a user could
+    /// test guesses of hidden bytes with it.
+    GetOfCopy { asked: BlockRange, checksum: BlockSum },
 }
 
 /// Since format 3.
@@ -89,6 +93,18 @@ impl AnyPut {
     pub fn ticket(&self) -> &Signed<WriteTicket> {
         let (Self::Put(Put { ticket, .. }) | Self::Part(PutPart { ticket, .. })) = self;
         ticket
+    }
+
+    pub fn sum_kind(&self) -> SumKind {
+        match self {
+            Self::Put(put) => put.block_sum.kind(),
+            Self::Part(put) => put.sum_kind,
+        }
+    }
+
+    pub fn bypasses_cache(&self) -> bool {
+        let (Self::Put(Put { bypasses_cache, .. }) | Self::Part(PutPart { bypasses_cache, .. })) = self;
+        *bypasses_cache
     }
 
     pub fn number(&self) -> u32 {
@@ -120,8 +136,11 @@ impl Claim for DatanodeAddress {
 pub struct PutPart {
     pub ticket: Signed<WriteTicket>,
     pub block_bytes_max: u32,
+    pub sum_kind: SumKind,
     pub offset: u32,
     pub chunks: Vec<Chunk>,
+    /// See [`Put::bypasses_cache`].
+    pub bypasses_cache: bool,
 }
 
 /// Since format 3. Some parts of one block, by number.
@@ -160,9 +179,12 @@ impl PartSet {
 pub struct Put {
     pub ticket: Signed<WriteTicket>,
     pub block_bytes: u32,
+    /// Without its tag, if it is keyed.
     pub block_sum: BlockSum,
     pub offset: u32,
     pub chunks: Vec<Chunk>,
+    /// Readers will ask another holder for this part, so this one need not keep it in memory.
+    pub bypasses_cache: bool,
 }
 
 /// Since format 4.
@@ -212,6 +234,8 @@ pub struct BlockRange {
     /// Only these bytes of the range are wanted, which are no more than a chunk has. They come uncompressed, as if they were one
     /// chunk, with a sum that the datanode makes once it has checked the writer's.
     pub excerpt: Option<std::ops::Range<u32>>,
+    /// Whole parts may be sent straight from the page cache. If they fail their sums, the reader asks again without this.
+    pub may_be_unchecked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -269,10 +293,9 @@ pub enum Response {
         sharing: Sharing,
         /// How long the datanode took to get them.
         waited: Duration,
-        intake_delay: Option<Duration>,
+        link_speed: LinkSpeed,
     },
-    /// How long pieces have lately taken to reach the datanode from peers that had them, at the median.
-    IntakeDelay(Option<Duration>),
+    LinkSpeed(LinkSpeed),
     /// Since format 4. The stored bytes of `chunks` are the body.
     Fragment {
         stored: StoredCopy,

@@ -36,6 +36,11 @@ impl Key {
         self.derive("tickets")
     }
 
+    /// The two keys with which datanodes tag blocks, from that of all tickets.
+    pub fn for_block_sums(&self) -> [Self; 2] {
+        ["block sums: universal hash", "block sums: pseudorandom function"].map(|purpose| self.derive(purpose))
+    }
+
     fn derive(&self, purpose: &str) -> Self {
         Self(blake3::keyed_hash(&self.0, purpose.as_bytes()).into())
     }
@@ -105,6 +110,8 @@ pub struct WriteTicket {
     pub validity: Validity,
     /// The datanode keeps it, so that namenodes which are rolled back cannot take the block for garbage.
     pub mark: Option<HistoryMark>,
+    /// Whether the format in force lets the block have a [keyed](crate::checksum::SumKind::Keyed) sum.
+    pub allows_keyed_sum: bool,
 }
 
 /// The most ranges in one [`ReadTicket`]. A ticket goes with every read of any of them, so it must stay small.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
+use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum, SumKind};
 use pactfs_types::coding::{DATA_FRAGMENTS, FRAGMENTS, FragmentSet, PARITY_FRAGMENTS, PerFragment, rows_of};
 use pactfs_types::datanode::PART_BYTES;
 
@@ -35,7 +35,7 @@ impl Encoder {
     pub fn new(block: BlockId, block_bytes: u32, checksum: BlockSum) -> Self {
         let table = vec![Chunk::default(); block_bytes.div_ceil(CHUNK_BYTES) as usize];
         Self {
-            label: Label { block, block_bytes, checksum, table },
+            label: Label { block, block_bytes, checksum, plain_sum: checksum, table },
             part_sums: BTreeMap::new(),
             unsummed: BTreeMap::new(),
         }
@@ -67,8 +67,13 @@ impl Encoder {
 
     /// `None` unless the stripes that were added are the block.
     pub fn labels(self) -> Option<PerFragment<Cell>> {
-        let Self { label, part_sums, .. } = self;
-        let is_the_block = BlockSum::of(part_sums.into_values()) == label.checksum;
+        let Self { mut label, part_sums, .. } = self;
+        label.plain_sum = BlockSum::of(part_sums.into_values());
+        let of_table = |table| SumKind::Keyed.part_sum(table, &[]);
+        let is_the_block = label.checksum.agrees_with(match label.checksum.kind() {
+            SumKind::Plain => label.plain_sum,
+            SumKind::Keyed => SumKind::Keyed.block_sum(label.table.chunks(PART_ROWS as usize).map(of_table)),
+        });
         (is_the_block && checksum::fits(0..label.block_bytes, &label.table))
             .then(|| std::array::from_fn(|number| label.cell(number as u8)))
     }
@@ -109,7 +114,10 @@ impl Prover {
     }
 
     pub fn finish(self, labels: &PerFragment<Cell>) -> Result<(), Disproof> {
-        compare(&self.encoder.labels().ok_or(Disproof::NotTheBlock)?, labels).and(self.so_far)
+        // If all twelve labels differ from ours, they have the plain sum of other data.
+        let is_borne_out =
+            |expected: &PerFragment<Cell>| expected.iter().zip(labels).any(|(ours, found)| ours == found);
+        compare(&self.encoder.labels().filter(is_borne_out).ok_or(Disproof::NotTheBlock)?, labels).and(self.so_far)
     }
 }
 

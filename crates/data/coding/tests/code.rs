@@ -1,7 +1,7 @@
 //! The code against its definition: a scalar coder, fixed vectors, and every pattern of loss.
 
 use pactfs_coding::{Cell, Disproof, Encoder, Label, Prover, Stripe, decode, stripes};
-use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, PartSum, chunk_lengths};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk, PartSum, SumKind, chunk_lengths};
 use pactfs_types::coding::{Fragment, PerFragment, cut_at_fragments, rows_of};
 use pactfs_types::{BlockId, SessionId, TxnId};
 
@@ -141,6 +141,27 @@ fn a_proof_names_the_fragment_that_is_wrong_though_its_chunks_match_their_sums()
             *cell = Cell::new(BLOCK, first + row as u32, vec![0; cell.bytes().len()].into());
             assert_eq!(judge(&fragments), Err(expected));
         }
+    }
+}
+
+#[test]
+fn a_proof_of_a_block_with_a_keyed_sum_finds_other_data_with_the_same_crcs() {
+    let keyed = |mark: u8| {
+        let text = [mark; 996];
+        let cell = Cell::new(BLOCK, 0, [&text[..], &Chunk::of(BLOCK, 0, &text).sum.to_le_bytes()].concat().into());
+        let sum = SumKind::Keyed.block_sum([SumKind::Keyed.part_sum(&[cell.chunk()], &[])]).with_tag([7; _]);
+        let mut encoder = Encoder::new(BLOCK, 1000, sum);
+        let stripe =
+            encoder.add(&(0..1), std::array::from_fn(|number| Vec::from_iter((number == 0).then(|| cell.clone()))));
+        (sum, stripe, encoder.labels().unwrap())
+    };
+    let ((sum, stripe, labels), (twins_sum, twins_stripe, _)) = (keyed(1), keyed(2));
+    let label = Label::parse(BLOCK, Fragment { number: 9, block_bytes: 1000 }, labels[9].bytes()).unwrap();
+    assert!(sum == twins_sum && label.checksum == sum);
+    for (found, expected) in [(stripe, Ok(())), (twins_stripe, Err(Disproof::NotTheBlock))] {
+        let mut prover = Prover::new(BLOCK, 1000, sum);
+        prover.add(&(0..1), &found);
+        assert_eq!(prover.finish(&labels), expected);
     }
 }
 

@@ -125,7 +125,7 @@ impl Run {
 
 fn open(folder: &Path) -> Arc<BlockStore> {
     let disk: Arc<dyn Disk> = Arc::new(LocalDisk::claim(folder, "a benchmark").unwrap());
-    BlockStore::open(Host::current(), disk, None, Tunables::default()).unwrap()
+    BlockStore::open(Host::current(), disk, None, &pactfs_types::ticket::Key([0; _]), Tunables::default()).unwrap()
 }
 
 /// Appends and syncs as a namenode's log does, and returns how many microseconds each took.

@@ -18,6 +18,7 @@ use pactfs_compression::StoredChunks;
 use pactfs_host::Host;
 use pactfs_net::backoff;
 use pactfs_types::block_manager::{Fetch, LARGE_FETCHES_MAX, Source};
+use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{BlockRange, PART_BYTES, ReadPermit, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
@@ -132,7 +133,7 @@ impl Fetcher {
     /// Stores a part, and returns the copy if that is now whole. It outwaits a full queue, or the reading would be
     /// wasted, and a busy disk could keep blocks short of copies for as long as it stayed busy.
     async fn put(&self, whole: WholeBlock, part: &StoredChunks) -> Result<Option<CopyId>, String> {
-        let part = BlockPart::of(whole, part).map_err(|refusal| refusal.to_string())?.replacing_rot();
+        let part = BlockPart::of(whole, part).map_err(|refusal| refusal.to_string())?.copied();
         let (deadline, mut failed) = (self.host.now() + self.peers.timeout, 0);
         loop {
             match self.store.put(part.clone()).await {
@@ -202,9 +203,10 @@ impl Fetcher {
     async fn read_anywhere(&self, order: &Order, nth: usize, range: Range<u32>) -> Result<StoredChunks, Failures> {
         let latest = || order.borrow().sources[nth].clone();
         let (mut source, mut failures) = (latest(), Failures::new());
+        let checksum = order.borrow().checksum;
         for addr in source.addrs.clone() {
             loop {
-                let failure = match self.read(&addr, &source, range.clone()).await {
+                let failure = match self.read(&addr, &source, checksum, range.clone()).await {
                     Ok(chunks) => return Ok(chunks),
                     Err(failure) => failure,
                 };
@@ -219,18 +221,30 @@ impl Fetcher {
         Err(failures)
     }
 
-    async fn read(&self, addr: &str, source: &Source, range: Range<u32>) -> Result<StoredChunks, Refusal> {
+    /// A repair gives the block's checksum. Its tag is taken over unchecked, so the source must be a copy that has it.
+    async fn read(
+        &self,
+        addr: &str,
+        source: &Source,
+        sum: Option<BlockSum>,
+        range: Range<u32>,
+    ) -> Result<StoredChunks, Refusal> {
         let chunks = checksum::whole_chunks(range, source.block_bytes);
         let permit = ReadPermit::Reader(vec![source.ticket.clone()]);
         let (offset, bytes) = (chunks.start, chunks.end - chunks.start);
-        let request = Request::Get(vec![BlockRange {
+        let asked = BlockRange {
             permit,
             offset,
             bytes,
             reads_on: bytes >= PART_BYTES,
             relay: None,
             excerpt: None,
-        }]);
+            may_be_unchecked: false,
+        };
+        let request = match sum {
+            Some(checksum) => Request::GetOfCopy { asked, checksum },
+            None => Request::Get(vec![asked]),
+        };
         let (response, body) = self.peers.call(addr, &request, Bytes::new()).await?;
         let table = match response {
             Response::Ranges { tables: mut results, .. } if results.len() == 1 => results.remove(0)?,

@@ -88,7 +88,8 @@ impl Datanode {
         config: Config,
     ) -> io::Result<Self> {
         let Config { name, tunables, .. } = config;
-        let store = BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, tunables.clone())?;
+        let store =
+            BlockStore::open(host.clone(), disk.clone(), config.capacity_bytes, &config.ticket_key, tunables.clone())?;
         let filesystem = filesystem_id::recover(&*disk, store.last_block().is_some())?;
         let witness = Arc::new(Witness::recover(&*disk, filesystem));
         vitals::remove_trial(&*disk);

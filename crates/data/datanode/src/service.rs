@@ -9,7 +9,7 @@ use pactfs_coding::Cell;
 use pactfs_host::Host;
 use pactfs_net::{Call, Caller, Reply};
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::Chunk;
+use pactfs_types::checksum::{BlockSum, Chunk, SumKind};
 use pactfs_types::datanode::{
     AnyPut, BlockRange, DatanodeAddress, DatanodeProtocol, GET_BYTES_MAX, GetFragment, Put, PutFragment, PutPart,
     Refusal, Request, Response, RoutedRange,
@@ -63,6 +63,10 @@ impl BlockService {
             Request::Put(put) => Reply::new(self.put(bearer, AnyPut::Put(put), call.body, call.connection).await),
             Request::SignAgain(ticket) => Reply::new(self.sign_again(bearer, &ticket).await),
             Request::Get(ranges) => self.get(bearer, &ranges, call.connection).await,
+            Request::GetOfCopy { asked, checksum } => {
+                let got = Box::pin(self.get_of_copy(&call.peer, asked, checksum, call.connection)).await;
+                got.unwrap_or_else(|refusal| Reply::new(Err(refusal)))
+            }
             Request::AskAfter(ticket) => Reply::new(self.ask_after(bearer, &ticket)),
             Request::Renew(ticket) => Reply::new(self.renew(bearer, &ticket)),
             Request::PutPart(put) => Reply::new(self.put(bearer, AnyPut::Part(put), call.body, call.connection).await),
@@ -80,8 +84,10 @@ impl BlockService {
             Request::GetRouted(ranges) => {
                 self.reply_with_bytes(Box::pin(self.get_routed(bearer, &ranges, call.connection)).await)
             }
-            Request::GetPiece(get) => self.reply_with_bytes(Box::pin(self.get_piece(&call.peer, get)).await),
-            Request::AskIntakeDelay => Reply::new(Ok(Response::IntakeDelay(self.router.intake_delay()))),
+            Request::GetPiece(get) => {
+                self.reply_with_bytes(Box::pin(self.get_piece(&call.peer, get, call.connection)).await)
+            }
+            Request::AskLinkSpeed => Reply::new(Ok(Response::LinkSpeed(self.router.link_speed()))),
             Request::GetPart { ticket, number } => match self.get_part(&call.peer, &ticket, number).await {
                 Ok((table, body)) => Reply::with_body(Ok(Response::Part(table)), body),
                 Err(refusal) => Reply::new(Err(refusal)),
@@ -90,24 +96,27 @@ impl BlockService {
     }
 
     async fn put(&self, bearer: Bearer, put: AnyPut, body: Bytes, caller: Caller) -> Result<Response, Refusal> {
-        let block = self.admit(bearer, &put)?;
+        let (block, bypasses_cache) = (self.admit(bearer, &put)?, put.bypasses_cache());
         self.received_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         let (ticket, part, earns_receipt) = match put {
-            AnyPut::Put(Put { ticket, block_bytes, block_sum, offset, chunks }) => {
+            AnyPut::Put(Put { ticket, block_bytes, block_sum, offset, chunks, .. }) => {
                 let whole = WholeBlock { block, bytes: block_bytes, checksum: Some(block_sum), fragment: None };
                 (ticket, BlockPart::new(whole, offset, chunks, body)?, true)
             }
-            AnyPut::Part(PutPart { ticket, block_bytes_max, offset, chunks }) => {
-                (ticket, BlockPart::of_unfinished(block, block_bytes_max, offset, chunks, body)?, false)
+            AnyPut::Part(PutPart { ticket, block_bytes_max, sum_kind, offset, chunks, .. }) => {
+                (ticket, BlockPart::of_unfinished(block, block_bytes_max, sum_kind, offset, chunks, body)?, false)
             }
         };
-        let storing = self.store.put(part.written_by(bearer).sent_by(caller));
+        let storing = self.store.put(part.written_by(bearer).sent_by(caller).bypassing_cache(bypasses_cache));
         let (_, stored) = join(self.witness.note_ticket(&ticket.claim), storing).await;
         Ok(stored?.filter(|_| earns_receipt).map_or(Response::PartTaken, |stored| self.receipt(stored)))
     }
 
     fn admit(&self, bearer: Bearer, put: &AnyPut) -> Result<BlockId, Refusal> {
         let ticket = put.ticket();
+        if put.sum_kind() == SumKind::Keyed && !ticket.claim.allows_keyed_sum {
+            return Err(Refusal::BadTicket);
+        }
         self.gate.admit_put(ticket, self.store.is_uploading(ticket.claim.block), bearer, self.host.now())
     }
 
@@ -191,6 +200,18 @@ impl BlockService {
             admitted => Ok(admitted),
         };
         let asked = Vec::from_iter(ranges.iter().map(admit));
+        let lend = |(admitted, range): (&Result<Admitted, Refusal>, &BlockRange)| {
+            let admitted = admitted.as_ref().ok().filter(|it| range.may_be_unchecked && it.chunks_to_redact() == 0)?;
+            self.store.lend(admitted.block, &admitted.range).map(|(table, span)| (Ok(table), span))
+        };
+        let ranges_with = |tables, used_disk| {
+            let (is_sick, backlog_bytes) = (self.store.meter.is_sick(), owed.bytes_owed_to_others());
+            Ok(Response::Ranges { tables, is_sick, backlog_bytes, used_disk })
+        };
+        if let Some((tables, spans)) = asked.iter().zip(ranges).map(lend).collect::<Option<(_, Vec<_>)>>() {
+            self.sent_bytes.fetch_add(spans.iter().map(|span| span.bytes as u64).sum(), Ordering::Relaxed);
+            return Reply::with_body(ranges_with(tables, false), owed.until_sent(Bytes::new())).followed_by(spans);
+        }
         let wanted = asked.iter().zip(ranges).map(|(admitted, &BlockRange { reads_on, .. })| {
             let Admitted { block, range, .. } = admitted.as_ref().map_err(Refusal::clone)?;
             Ok(WantedChunks { block: *block, range: range.clone(), reads_on })
@@ -201,11 +222,21 @@ impl BlockService {
         }
         let (results, body) = self.redact(asked, stored).await;
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
-        let (is_sick, backlog_bytes) = (self.store.meter.is_sick(), owed.bytes_owed_to_others());
-        Reply::with_body(
-            Ok(Response::Ranges { tables: results, is_sick, backlog_bytes, used_disk }),
-            owed.until_sent(body),
-        )
+        Reply::with_body(ranges_with(results, used_disk), owed.until_sent(body))
+    }
+
+    async fn get_of_copy(
+        &self,
+        peer: &Identity,
+        asked: BlockRange,
+        checksum: BlockSum,
+        caller: Caller,
+    ) -> Result<Reply<DatanodeProtocol>, Refusal> {
+        self.gate.admit_datanode(peer)?;
+        let block = self.gate.admit_read(&asked, Bearer::of(peer), self.host.now())?.block;
+        let copy = self.store.copy_with(block, checksum).ok_or(Refusal::NoCopy)?;
+        let reply = self.get(Bearer::of(peer), &[BlockRange { may_be_unchecked: false, ..asked }], caller).await;
+        if self.store.copy_with(block, checksum) == Some(copy) { Ok(reply) } else { Err(Refusal::NoCopy) }
     }
 
     async fn get_routed(
@@ -246,19 +277,18 @@ impl BlockService {
         Ok((Response::Routed(results.collect()), room.until_sent(body)))
     }
 
-    async fn get_piece(&self, peer: &Identity, get: GetPiece) -> Result<(Response, Bytes), Refusal> {
+    async fn get_piece(&self, peer: &Identity, get: GetPiece, caller: Caller) -> Result<(Response, Bytes), Refusal> {
         self.gate.admit_datanode(peer)?;
         let (asker, began) = (peer.name.parse().map_err(|_| Refusal::BadTicket)?, self.host.now());
         let (chunks, sharing) = self.router.serve(asker, get).await?;
+        // It has gone round us meanwhile, and the piece would only take room on a link that may be too slow already.
+        if caller.has_gone() {
+            return Err(Refusal::Busy);
+        }
         let (chunks, body) = Cell::join(&chunks);
-        let body = self.backlog.owe(body.len() as u64).until_sent(body);
+        let body = self.backlog.owe(body.len() as u64).until_sent(self.router.until_sent(body));
         Ok((
-            Response::Piece {
-                chunks,
-                sharing,
-                waited: self.host.now() - began,
-                intake_delay: self.router.intake_delay(),
-            },
+            Response::Piece { chunks, sharing, waited: self.host.now() - began, link_speed: self.router.link_speed() },
             body,
         ))
     }

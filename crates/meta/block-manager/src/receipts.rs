@@ -76,7 +76,7 @@ mod tests {
 
     fn receipt(datanode: &str) -> Receipt {
         let copy = CopyId { block: BlockId::default(), nonce: 5 };
-        let checksum = BlockSum([9; _]);
+        let checksum = BlockSum([9; _], pactfs_types::checksum::SumKind::Plain);
         Receipt { copy, bytes: 100, checksum, datanode: datanode.parse().unwrap(), incarnation: Incarnation(1) }
     }
 
@@ -147,7 +147,11 @@ mod tests {
 
     #[test]
     fn receipts_that_disagree_commit_nothing() {
-        let receipts = [receipt("a"), receipt("b"), Receipt { checksum: BlockSum([10; _]), ..receipt("c") }];
+        let receipts = [
+            receipt("a"),
+            receipt("b"),
+            Receipt { checksum: BlockSum([10; _], pactfs_types::checksum::SumKind::Plain), ..receipt("c") },
+        ];
         assert_eq!(listed(&DatanodeTable::of("a@r/h b@r/h c@r/h"), &BadCopies::default(), &receipts), "");
     }
 

@@ -150,6 +150,10 @@ impl File for SimFile {
         }
     }
 
+    fn is_cached(&self, _offset: u64, _bytes: usize) -> bool {
+        self.inode.is_multiple_of(2)
+    }
+
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let State { image, is_full, .. } = &mut *self.disk.lock_to_change();
         image.inode(self.inode).write(offset as usize, data, *is_full)

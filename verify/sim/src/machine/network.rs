@@ -54,6 +54,9 @@ pub enum Fate {
     Unharmed,
     Lost,
     HeldFor(Duration),
+    /// As on a slow link, which lets short messages through at once.
+    #[cfg(test)]
+    HeldForEachMib(Duration),
 }
 
 type Tap = Box<dyn Fn(Passage<'_>) -> Fate + Send + Sync>;
@@ -299,6 +302,8 @@ impl FrameSender for SimSender {
             Fate::Unharmed => Duration::ZERO,
             Fate::Lost => return,
             Fate::HeldFor(time) => time,
+            #[cfg(test)]
+            Fate::HeldForEachMib(time) => time.mul_f64(frame.body.len() as f64 / f64::from(1 << 20)),
         };
         if dice.percent(weather.repetition) {
             self.0.dispatch(frame.clone(), held + dice.millis(STRAGGLING_MS));

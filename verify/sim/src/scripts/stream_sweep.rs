@@ -314,7 +314,14 @@ impl Story {
         for mut image in disks {
             image.lose_power_keeping(0, &self.world.dice);
             let disk = Arc::new(SimDisk::new(image, false));
-            let store = BlockStore::open(self.world.host.clone(), disk, None, Tunables::default()).unwrap();
+            let store = BlockStore::open(
+                self.world.host.clone(),
+                disk,
+                None,
+                &pactfs_types::ticket::Key([0; _]),
+                Tunables::default(),
+            )
+            .unwrap();
             if let Some(held) = store.held(block) {
                 copies += u8::from(store.verify(held.stored.copy).await.is_ok());
             }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use pactfs_compression::StoredChunks;
+use pactfs_compression::{StoredChunks, looks_compressible};
 use pactfs_host::Host;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{BlockSum, PartSum};
+use pactfs_types::checksum::{BlockSum, PartSum, SumKind};
 use pactfs_types::datanode::PART_BYTES;
 use tokio::sync::Semaphore;
 
@@ -39,20 +39,36 @@ impl Codec {
         Self { host, compress, threads: Arc::new(Semaphore::new(THREADS_MAX)) }
     }
 
-    pub async fn compress(&self, block: BlockId, data: Bytes) -> StoredBlock {
+    pub async fn compress(&self, block: BlockId, kind: SumKind, data: Bytes) -> StoredBlock {
         let bytes = data.len() as u32;
         let compress_part = |offset: u32| {
-            self.compress_part(block, offset, data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize))
+            self.compress_part(
+                block,
+                kind,
+                offset,
+                data.slice(offset as usize..bytes.min(offset + PART_BYTES) as usize),
+            )
         };
         let offsets = stream::iter((0..bytes).step_by(PART_BYTES as usize));
         let (sums, parts): (Vec<_>, Vec<_>) = offsets.map(compress_part).buffered(THREADS_PER_CALL_MAX).collect().await;
-        StoredBlock { bytes, checksum: BlockSum::of(sums), parts }
+        StoredBlock { bytes, checksum: kind.block_sum(sums), parts }
     }
 
-    pub async fn compress_part(&self, block: BlockId, offset: u32, part: Bytes) -> (PartSum, StoredChunks) {
-        let store = if self.compress { StoredChunks::compress } else { StoredChunks::uncompressed };
-        let with_sum = |stored: StoredChunks| (stored.part_sum(), stored);
-        self.run(part.len(), move || with_sum(store(block, offset, part))).await
+    pub async fn compress_part(
+        &self,
+        block: BlockId,
+        kind: SumKind,
+        offset: u32,
+        part: Bytes,
+    ) -> (PartSum, StoredChunks) {
+        let compresses = self.compress && looks_compressible(&part);
+        let store = if compresses { StoredChunks::compress } else { StoredChunks::uncompressed };
+        let with_sum = move |stored: StoredChunks| (stored.part_sum(kind), stored);
+        // CRCs alone take less time than handing the part to another thread.
+        self.run(if compresses || kind == SumKind::Plain { part.len() } else { 0 }, move || {
+            with_sum(store(block, offset, part))
+        })
+        .await
     }
 
     /// The bytes of each span, unless its writer stored nonsense. Small spans share a thread.

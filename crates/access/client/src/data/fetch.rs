@@ -33,7 +33,7 @@ use pactfs_types::{BlockId, NodeName, Result, checksum};
 use super::codec::Codec;
 use super::crowds::Crowds;
 use super::plane::DataPlane;
-use super::runs::{InRun, Runs};
+use super::runs::{InRun, Runs, caching_holder};
 use super::tickets::TICKET_LIFE;
 use crate::link::cluster::ClusterLink;
 use crate::link::hedging::{CallProgress, HedgedCalls};
@@ -48,6 +48,8 @@ const GET_TICKETS_MAX: usize = 4096;
 const REQUEST_WORTH_BYTES: usize = 256 << 10;
 /// A datanode that has just been slow counts as if it had this much more backlog: all that one stream asks for at once.
 const LAG_WORTH_BYTES: u64 = 16 << 20;
+/// For a long read, a copy that is not cached counts as if it had so many more of our calls, or MiB of backlog.
+const UNCACHED_WORTH: usize = 16;
 const SHORT_READ_BYTES_MAX: usize = routes::SHORT_READ_BYTES_MAX as usize;
 /// A longer excerpt might be larger than its chunk is when compressed.
 const EXCERPT_BYTES_MAX: usize = checksum::CHUNK_BYTES as usize / 4;
@@ -194,7 +196,16 @@ async fn fetch_all(
         let is_short = want.range.len() <= SHORT_READ_BYTES_MAX;
         let is_near = untried.iter().any(|peer| peer.is_near && !decoders.contains(&peer.name));
         let routed = sources[&want.block].routed.clone().filter(|_| !is_near && !relays.is_empty());
+        let BlockSource { bytes, datanodes, fragments, .. } = &sources[&want.block];
+        let cached_at =
+            caching_holder(want.block, *bytes, want.range.start, datanodes.iter().copied()).filter(|&name| {
+                fragments.is_empty()
+                    && untried.iter().any(|peer| peer.name == name && peer.answers_sooner_than_a_disk())
+            });
         ChunkSpan {
+            cached_at,
+            may_be_unchecked: true,
+            to_ask_again: None,
             is_crowded: routed.as_ref().is_some_and(|block| plane.crowds.is_expected_at(block, now)),
             routing: routed.map(|block| Routing::new(block, want.range.start, &relays)),
             in_run: if is_short {
@@ -313,6 +324,11 @@ struct ChunkSpan {
     /// See [`BlockRange::excerpt`].
     excerpt: Option<Range<u32>>,
     in_run: Option<InRun>,
+    /// The only holder that is likely to have it in memory.
+    cached_at: Option<NodeName>,
+    /// Until some bytes have failed their sums. Their datanode is then asked again, so that it checks its copy and reports rot.
+    may_be_unchecked: bool,
+    to_ask_again: Option<Arc<DatanodePeer>>,
     /// Set for as long as it could be routed.
     routing: Option<Routing>,
     /// Whether it is to be.
@@ -379,6 +395,7 @@ impl ChunkSpan {
             reads_on: self.in_run.is_some_and(|it| it.reads_on),
             relay: routing.map(|routing| routing.first_relay),
             excerpt: self.excerpt.clone(),
+            may_be_unchecked: self.may_be_unchecked,
         }
     }
 
@@ -394,10 +411,22 @@ impl ChunkSpan {
 
     /// The place in `untried` of the copy to ask next. `asked` gives the bytes that are about to be asked of a datanode.
     fn best_copy(&self, runs: &Runs, asked: impl Fn(NodeName) -> Option<usize>) -> Option<usize> {
+        let is_short = self.want.range.len() <= SHORT_READ_BYTES_MAX;
+        let uncached = |peer: &DatanodePeer| match self.cached_at {
+            Some(name) if name != peer.name => {
+                if is_short {
+                    1
+                } else {
+                    UNCACHED_WORTH
+                }
+            }
+            _ => 0,
+        };
         let rank = || {
             let mut peers = Vec::from_iter(&self.untried);
             peers.sort_by_cached_key(|peer| {
-                let ours = asked(peer.name).unwrap_or(0) + peer.calls_in_flight() * SPAN_BYTES_MAX as usize;
+                let ours =
+                    asked(peer.name).unwrap_or(0) + (peer.calls_in_flight() + uncached(peer)) * SPAN_BYTES_MAX as usize;
                 let lag = if peer.lags() { LAG_WORTH_BYTES } else { 0 };
                 (self.is_last_resort(peer), peer.backlog_bytes().saturating_add(ours as u64 + lag))
             });
@@ -411,6 +440,7 @@ impl ChunkSpan {
                 let first_request = || if peer.is_dialed(DataLane::Read) { 1 } else { 3 };
                 asked(peer.name).map_or_else(first_request, |bytes| bytes / REQUEST_WORTH_BYTES * 2)
                     + peer.calls_in_flight()
+                    + uncached(peer)
                     + if peer.is_sluggish() { 3 } else { 0 }
             }
         };
@@ -461,13 +491,14 @@ impl BlockFetch<'_> {
             if span.result.is_ok() {
                 continue;
             }
-            let relay = span.take_relay();
+            let again = span.to_ask_again.take();
+            let relay = if again.is_some() { None } else { span.take_relay() };
             let (is_routed, bytes) = (relay.is_some(), span.want.range.len());
             let best_copy = || {
                 let best = span.best_copy(self.runs, |name| asked.get(&(name, false)).map(|&(_, bytes)| bytes))?;
                 Some(span.untried.remove(best))
             };
-            let Some(peer) = relay.or_else(best_copy) else { continue };
+            let Some(peer) = again.or(relay).or_else(best_copy) else { continue };
             let (get, total) = asked.entry((peer.name, is_routed)).or_insert((usize::MAX, 0));
             let tickets = if let ReadPermit::Reader(tickets) = &span.permit { tickets.len() } else { 1 };
             // A block's list of holders takes no more of a request than two tickets.
@@ -563,6 +594,7 @@ impl BlockFetch<'_> {
                     let stored = body.split_to(checksum::stored_bytes(table).min(body.len()));
                     StoredChunks::verified(*block, range.clone(), table.clone(), stored).ok_or_else(|| {
                         tracing::warn!(%block, datanode = %peer.name, "a copy fails its checksum");
+                        span.to_ask_again = std::mem::take(&mut span.may_be_unchecked).then(|| peer.clone());
                         BlockMiss::NoGoodCopy
                     })
                 }

@@ -20,6 +20,7 @@ use crate::config::Options;
 pub struct StreamBudget {
     parts: Arc<Semaphore>,
     stretch_parts: usize,
+    lagging_parts_max: usize,
     gathered_max: usize,
     table: Mutex<GatheringTable>,
 }
@@ -32,6 +33,7 @@ struct GatheringTable {
 
 /// What one part takes.
 pub struct PartRoom {
+    pub window: StreamWindow,
     /// Until it is safe on two disks.
     pub in_window: MemoryPermit,
     /// Until it is freed, which a slow third copy may put off.
@@ -48,8 +50,34 @@ pub struct GatheredStretch {
     pub ends_block: bool,
 }
 
-/// The parts of one stream that are not yet safe, whichever of its blocks they are in.
-pub type StreamWindow = Arc<Semaphore>;
+/// Bounds the parts of one stream, whichever of its blocks they are in.
+#[derive(Clone)]
+pub struct StreamWindow {
+    not_safe: Arc<Semaphore>,
+    /// Those that are safe, and are kept for a last copy.
+    lagging: Arc<Semaphore>,
+}
+
+/// What the parts of a stretch take of their stream's window. A block that is not streamed takes nothing.
+#[derive(Default)]
+pub struct StretchShare {
+    window: Option<StreamWindow>,
+    in_window: Vec<MemoryPermit>,
+}
+
+impl StretchShare {
+    /// Takes a part's share of the window, and gives its share of the client's budget.
+    pub fn add(&mut self, PartRoom { window, in_window, in_budget }: PartRoom) -> MemoryPermit {
+        self.window = Some(window);
+        self.in_window.push(in_window);
+        in_budget
+    }
+
+    /// Waits for room among the stream's lagging parts, and then lets its writer go on.
+    pub async fn into_lagging(self) -> Option<MemoryPermit> {
+        self.window.clone()?.lagging.acquire_many_owned(self.in_window.len() as u32).await.ok()
+    }
+}
 
 /// A block that takes more parts. Dropping it drops those that have not been sent.
 pub struct FillingBlock {
@@ -62,18 +90,20 @@ impl StreamBudget {
         Arc::new(Self {
             parts: Arc::new(Semaphore::new(options.stream_parts_max as usize)),
             stretch_parts: options.stretch_parts as usize,
+            lagging_parts_max: options.lagging_parts_max.max(options.stretch_parts) as usize,
             gathered_max: options.stream_parts_max as usize / 2,
             table: Mutex::default(),
         })
     }
 
     pub fn new_window(&self) -> StreamWindow {
-        Arc::new(Semaphore::new(2 * self.stretch_parts))
+        let [not_safe, lagging] = [2 * self.stretch_parts, self.lagging_parts_max].map(Semaphore::new).map(Arc::new);
+        StreamWindow { not_safe, lagging }
     }
 
     pub async fn room(&self, window: &StreamWindow) -> PartRoom {
         let take = async |from: &Arc<Semaphore>| from.clone().acquire_owned().await.expect("budgets are never closed");
-        PartRoom { in_window: take(window).await, in_budget: take(&self.parts).await }
+        PartRoom { window: window.clone(), in_window: take(&window.not_safe).await, in_budget: take(&self.parts).await }
     }
 
     /// The budget bounds what the receiver may have queued.

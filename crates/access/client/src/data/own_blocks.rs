@@ -17,13 +17,14 @@ use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
 use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_host::Task;
+use pactfs_types::checksum::SumKind;
 use pactfs_types::config::{Layout, check_copies};
 use pactfs_types::datanode::{PART_BYTES, ReadPermit};
 use pactfs_types::delegation::Warrant;
 use pactfs_types::op::{Op, Piece, Step};
 use pactfs_types::ticket::{Receipt, Signed};
 use pactfs_types::tokens::Token;
-use pactfs_types::{BlockId, Error, FsPath, Result, TxnId};
+use pactfs_types::{BlockId, Error, Format, FsPath, Result, TxnId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -31,7 +32,7 @@ use tokio::sync::{Notify, watch};
 use super::absence::AbsenceWait;
 use super::budgets::{HoldsOpenBlocks, MemoryPermit};
 use super::fetch::BlockSource;
-use super::gathering::{FillingBlock, GatheredPart, PartRoom, StreamWindow};
+use super::gathering::{FillingBlock, GatheredPart, PartRoom, StreamWindow, StretchShare};
 use super::pending_step::PendingStep;
 use super::plane::DataPlane;
 use super::restore::restore_block;
@@ -48,6 +49,7 @@ pub struct OwnBlocks {
     pub layout: Layout,
     /// Whether the datanodes take a block before its end is known.
     pub may_stream: bool,
+    sum_kind: SumKind,
     session_uploads: watch::Sender<()>,
     pub tickets: Arc<Tickets>,
     state: Mutex<State>,
@@ -127,15 +129,17 @@ impl OwnBlocks {
         warrant: Option<Warrant>,
         token: Option<Token>,
         layout: Layout,
-        may_stream: bool,
+        format: Format,
         session_uploads: watch::Sender<()>,
     ) -> Arc<Self> {
+        let may_stream = format >= Format(3);
         let tickets = Arc::new(Tickets::new(plane.cluster.clone(), txn, warrant, token, may_stream));
         Arc::new(Self {
             plane,
             txn,
             layout,
             may_stream: may_stream && layout.block_bytes > PART_BYTES,
+            sum_kind: if format >= Format(8) { SumKind::Keyed } else { SumKind::Plain },
             session_uploads,
             tickets,
             state: Mutex::default(),
@@ -222,9 +226,13 @@ impl OwnBlocks {
 
         self.tickets.count(bytes - offset);
         let (plane, id, (done, compressed)) = (self.plane.clone(), self.id(block_index), oneshot::channel());
-        self.plane.cluster.host.detach(async move { _ = done.send(plane.codec.compress_part(id, offset, data).await) });
+        let kind = self.sum_kind;
+        self.plane
+            .cluster
+            .host
+            .detach(async move { _ = done.send(plane.codec.compress_part(id, kind, offset, data).await) });
         let block = &mut state.blocks[block_index as usize];
-        (block.bytes, block.window) = (bytes, Some(room.in_window.semaphore().clone()));
+        (block.bytes, block.window) = (bytes, Some(room.window.clone()));
         let BlockContent::Filling { parts, upload } = std::mem::replace(&mut block.content, BlockContent::Released)
         else {
             unreachable!("it was found or made so")
@@ -243,7 +251,7 @@ impl OwnBlocks {
         let index = state.add(0, copies, BlockContent::Released);
         let (parts, stretches) = self.plane.streams.begin_block(self.id(index));
         let (plane, tickets) = (self.plane.clone(), self.tickets.clone());
-        let stream = BlockStream::new(plane, tickets, self.id(index), self.layout.block_bytes, copies);
+        let stream = BlockStream::new(plane, tickets, self.id(index), self.layout.block_bytes, self.sum_kind, copies);
         let (blocks, running) = (self.clone(), self.session_uploads.subscribe());
         state.blocks[index as usize].safe_bytes = Some(stream.safe_bytes.clone());
         let upload = self.plane.cluster.host.spawn(async move {
@@ -358,24 +366,23 @@ impl OwnBlocks {
             (self.clone(), block.copies, data.clone(), self.session_uploads.subscribe());
         let task = self.plane.cluster.host.spawn(async move {
             let _held = (room, running);
-            let content = blocks.plane.codec.compress(blocks.id(index), sent).await;
+            let content = blocks.plane.codec.compress(blocks.id(index), blocks.sum_kind, sent).await;
             let (plane, tickets) = (blocks.plane.clone(), blocks.tickets.clone());
             let upload = BlockUpload::new(plane, tickets, blocks.id(index), content.into(), copies, Vec::new());
-            blocks.conclude(index, upload, Vec::new()).await;
+            blocks.conclude(index, upload, StretchShare::default()).await;
         });
         block.content = BlockContent::Uploading { data: Some(data), _upload: task };
         state.unsettled.insert(index);
     }
 
     /// Runs the upload that earns a block its receipts.
-    async fn conclude(&self, index: u32, mut upload: BlockUpload, held_until_safe: Vec<MemoryPermit>) {
+    async fn conclude(&self, index: u32, mut upload: BlockUpload, share: StretchShare) {
         let settled = upload.until_settled().await;
-        drop(held_until_safe);
         if let Err(error) = settled {
             self.state.lock().fail(index, error);
         } else if !upload.is_finished() {
             self.record(index, upload.receipts(), false);
-            upload.finish().await;
+            upload.finish(share).await;
         }
         self.record(index, upload.receipts(), true);
     }

@@ -69,16 +69,16 @@ pub async fn restore_block(
         };
         match read_back {
             Ok(data) => {
-                let content = plane.codec.compress(id, data).await;
+                let content = plane.codec.compress(id, checksum.kind(), data).await;
                 // Compression repeats itself. Should it ever not, a block must still not get copies that differ.
-                if content.checksum != checksum {
+                if !content.checksum.agrees_with(checksum) {
                     return Err(lost(id, &"it cannot be made again as it was"));
                 }
                 // If the datanodes stand by receipts that the coordinator will not count, only another copy helps.
                 let copies = copies.max(signed.len() as u8 + 1).min(COPIES_MAX);
                 let mut upload = BlockUpload::new(plane.clone(), tickets.clone(), id, content.into(), copies, signed);
                 upload.until_settled().await?;
-                upload.finish().await;
+                upload.finish(Default::default()).await;
                 return Ok(upload.receipts().to_vec());
             }
             Err(BlockMiss::Queued) => deadline = cluster.deadline(),

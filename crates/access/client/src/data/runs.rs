@@ -4,9 +4,11 @@
 //! in, what it has asked for and how it ranked the copies. The ranking also says where all of the run goes if its
 //! datanode fails. Different runs go to different copies, which keeps two or three at work for a stream.
 //!
-//! Cached bytes come faster from all copies at once. So a client keeps to runs only while its reads have been using disks.
+//! A client ranks copies only while its reads have been using disks. A new run is in the page cache of one holder, its
+//! [`caching_holder`], and readers prefer that one for as long as it answers quickly.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,6 +26,20 @@ const STRAY_BYTES_MAX: u32 = RUN_BYTES / 4;
 const GENERATION_RUNS: usize = 512;
 /// Only the start of a run waits for the disk, and a slow program takes a while to reach the next.
 const COLD_TIME: Duration = Duration::from_secs(30);
+
+/// The one of `holders` that keeps this byte in memory as it is written, or `None` if all do. The others write it straight to
+/// their disks, which costs far less, and so the cluster's memory holds three times as much.
+///
+/// It is rendezvous hashing, so writer and readers agree without a record, and mostly still do if one holder has been replaced.
+pub fn caching_holder(
+    block: BlockId,
+    block_bytes: u32,
+    offset: u32,
+    holders: impl Iterator<Item = NodeName>,
+) -> Option<NodeName> {
+    let rank = |name: &NodeName| BuildHasherDefault::<DefaultHasher>::new().hash_one((block, offset / RUN_BYTES, name));
+    (block_bytes > RUN_BYTES).then(|| holders.min_by_key(rank))?
+}
 
 /// A run of a block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

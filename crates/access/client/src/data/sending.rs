@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use pactfs_compression::StoredChunks;
 use pactfs_host::Instant;
 use pactfs_net::CallError;
+use pactfs_types::NodeName;
 use pactfs_types::checksum::BlockSum;
 use pactfs_types::config::COPIES_MAX;
 use pactfs_types::datanode::{AnyPut, PART_BYTES, PartSet, Put, PutPart, Refusal, Response};
@@ -20,6 +21,7 @@ use tokio::sync::MutexGuard;
 use super::codec::StoredBlock;
 use super::exchange::{PartExchange, Route};
 use super::plane::DataPlane;
+use super::runs::caching_holder;
 use super::tickets::{RENEWAL_GAP, TICKET_AGE_MAX, Tickets};
 use super::unfinished::UnfinishedBlock;
 use crate::link::peer::{CallFailure, DataLane, DatanodePeer};
@@ -69,6 +71,8 @@ pub struct Sending {
     pub tickets: Arc<Tickets>,
     pub copies: u8,
     pub content: Arc<Stretch>,
+    /// The datanodes that will hold the block, unless one fails.
+    pub first_choices: Vec<NodeName>,
     pub began: Instant,
     /// Set if the copies may take parts from one another.
     pub exchange: Option<Arc<PartExchange>>,
@@ -138,6 +142,9 @@ impl Sending {
         };
         let (mut answers, mut at_once) = (FuturesUnordered::new(), turn.as_deref().map_or(1, |&before| before.max(1)));
         for taken in 1.. {
+            if !unsent.is_empty() && content.block.as_ref().is_some_and(|block| block.is_left_behind(self.peer.name)) {
+                return Err(CallFailure::Refused(Refusal::Invalid("it lags far behind the other copies".to_owned())));
+            }
             while answers.len() < at_once
                 && let Some(next) = self.choose(unsent)
             {
@@ -153,11 +160,12 @@ impl Sending {
             // No more go at once than can cross while their tickets are young.
             at_once = ((at_once as f64 * TICKET_AGE_MAX.div_duration_f64(delay)) as usize).clamp(1, PARTS_AT_ONCE);
             if let Response::Stored(receipt) = answer? {
-                let expected = (self.ticket.claim.block, self.peer.name, content.end, content.checksum);
                 let Receipt { copy, datanode, bytes, checksum, .. } = receipt.claim;
-                let fits = (copy.block, datanode, bytes, Some(checksum)) == expected;
+                let fits = (copy.block, datanode, bytes) == (self.ticket.claim.block, self.peer.name, content.end)
+                    && content.checksum.is_some_and(|ours| ours.agrees_with(checksum));
                 return if fits { Ok(Some(receipt)) } else { Err(CallFailure::Lost(CallError::Malformed)) };
             }
+            content.block.iter().for_each(|block| block.note_part_taken(self.peer.name));
             // Other blocks wait on for this one only while it nears safety: not for a lone copy, nor one begun over and
             // over.
             let is_new =
@@ -219,11 +227,15 @@ impl Sending {
             let ticket = renewed.unwrap_or_else(|| self.ticket.clone());
             let part = self.part(number, &ticket).await?;
             let (offset, chunks) = (part.range().start, part.table().to_vec());
+            let bypasses_cache = !self.is_to_be_cached(offset, route);
             let put = match *self.content {
                 Stretch { checksum: Some(block_sum), end, .. } => {
-                    AnyPut::Put(Put { ticket, block_bytes: end, block_sum, offset, chunks })
+                    AnyPut::Put(Put { ticket, block_bytes: end, block_sum, offset, chunks, bypasses_cache })
                 }
-                _ => AnyPut::Part(PutPart { ticket, block_bytes_max: self.block().bytes_max, offset, chunks }),
+                _ => {
+                    let UnfinishedBlock { bytes_max: block_bytes_max, sum_kind, .. } = *self.block();
+                    AnyPut::Part(PutPart { ticket, block_bytes_max, sum_kind, offset, chunks, bypasses_cache })
+                }
             };
             if route == Route::ByAnother
                 && part.range().len() == PART_BYTES as usize
@@ -243,6 +255,14 @@ impl Sending {
             Err(CallFailure::Refused(Refusal::OldTicket)) if may_renew => send(true).await,
             answer => answer,
         }
+    }
+
+    /// Other datanodes are about to ask for a part that goes directly in an exchange.
+    fn is_to_be_cached(&self, offset: u32, route: Route) -> bool {
+        let block_bytes = if self.content.checksum.is_some() { self.content.end } else { self.block().bytes_max };
+        let holders = self.first_choices.iter().copied().chain([self.peer.name]);
+        caching_holder(self.ticket.claim.block, block_bytes, offset, holders).is_none_or(|name| name == self.peer.name)
+            || (route == Route::Direct && self.exchange().is_some())
     }
 
     async fn part(&self, number: u32, ticket: &Signed<WriteTicket>) -> Result<StoredChunks, CallFailure> {

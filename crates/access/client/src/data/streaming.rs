@@ -14,11 +14,12 @@ use futures::StreamExt;
 use futures::channel::{mpsc, oneshot};
 use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
+use pactfs_types::checksum::SumKind;
 use pactfs_types::datanode::PART_BYTES;
 use pactfs_types::{BlockId, Result};
 
 use super::budgets::MemoryPermit;
-use super::gathering::{GatheredPart, GatheredStretch, PartRoom};
+use super::gathering::{GatheredPart, GatheredStretch, StretchShare};
 use super::plane::DataPlane;
 use super::sending::Stretch;
 use super::tickets::Tickets;
@@ -42,17 +43,24 @@ pub struct BlockStream {
 }
 
 impl BlockStream {
-    pub fn new(plane: Arc<DataPlane>, tickets: Arc<Tickets>, id: BlockId, bytes_max: u32, copies: u8) -> Self {
-        let block = UnfinishedBlock::new(plane.cluster.clone(), id, bytes_max);
+    pub fn new(
+        plane: Arc<DataPlane>,
+        tickets: Arc<Tickets>,
+        id: BlockId,
+        bytes_max: u32,
+        sum_kind: SumKind,
+        copies: u8,
+    ) -> Self {
+        let block = UnfinishedBlock::new(plane.cluster.clone(), id, bytes_max, sum_kind);
         Self { plane, tickets, id, copies, block, uploads_running: 0.into(), safe_bytes: Arc::default() }
     }
 
-    /// Uploads the stretches as they come. `conclude` is to run the upload of the last one, and to drop its share of the
-    /// stream's window once that is safe. The earlier ones go on meanwhile, since it needs their parts.
+    /// Uploads the stretches as they come. `conclude` is to run the upload of the last one, with its share of the
+    /// stream's window. The earlier ones go on meanwhile, since it needs their parts.
     pub async fn run(
         &self,
         stretches: mpsc::UnboundedReceiver<GatheredStretch>,
-        conclude: impl AsyncFnOnce(BlockUpload, Vec<MemoryPermit>),
+        conclude: impl AsyncFnOnce(BlockUpload, StretchShare),
     ) -> Result<()> {
         let mut stretches = std::pin::pin!(stretches.then(|gathered| self.prepare(gathered)).fuse());
         let (mut watching, mut uploads) = (std::pin::pin!(self.watch_copies()), FuturesUnordered::new());
@@ -84,9 +92,9 @@ impl BlockStream {
     }
 
     async fn prepare(&self, GatheredStretch { parts, ends_block }: GatheredStretch) -> (Stretch, StretchRoom) {
-        let split =
-            |GatheredPart { compressed, room: PartRoom { in_window, in_budget } }| (compressed, (in_window, in_budget));
-        let (compressing, room): (Vec<oneshot::Receiver<_>>, _) = parts.into_iter().map(split).unzip();
+        let mut share = StretchShare::default();
+        let split = |GatheredPart { compressed, room }| (compressed, share.add(room));
+        let (compressing, in_budget): (Vec<oneshot::Receiver<_>>, _) = parts.into_iter().map(split).unzip();
         if self.block.parts() == 0 && compressing.len() >= LARGE_PARTS_MIN {
             self.tickets.place_large(self.id.index, self.copies).await;
         }
@@ -98,16 +106,15 @@ impl BlockStream {
         let is_whole = ends_block && self.block.parts() == 0;
         self.block.add_stretch(sums, &parts);
         let checksum = ends_block.then(|| self.block.checksum());
-        (Stretch { parts, end, checksum, block: (!is_whole).then(|| self.block.clone()) }, room)
+        (Stretch { parts, end, checksum, block: (!is_whole).then(|| self.block.clone()) }, (share, in_budget))
     }
 
     async fn upload_midway(&self, stretch: Stretch, (in_window, _in_budget): StretchRoom) -> Result<()> {
         let (end, mut upload) = (stretch.end, self.upload_of(stretch));
         let settled = upload.until_settled().await;
-        drop(in_window);
         if settled.is_ok() {
             self.safe_bytes.fetch_max(end, Relaxed);
-            upload.finish().await;
+            upload.finish(in_window).await;
         }
         self.uploads_running.fetch_sub(1, Relaxed);
         // A later stretch may have taken this one's parts along.
@@ -145,7 +152,7 @@ impl BlockStream {
         let (end, block) = (parts * PART_BYTES, Some(self.block.clone()));
         let mut upload = self.upload_of(Stretch { parts: Arc::default(), end, checksum: None, block });
         if upload.until_settled().await.is_ok() {
-            upload.finish().await;
+            upload.finish(StretchShare::default()).await;
         }
         upload.copies_made()
     }
@@ -164,4 +171,4 @@ impl BlockStream {
 }
 
 /// A stretch's shares of its stream's window, and of the client's budget.
-type StretchRoom = (Vec<MemoryPermit>, Vec<MemoryPermit>);
+type StretchRoom = (StretchShare, Vec<MemoryPermit>);

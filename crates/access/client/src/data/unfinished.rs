@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_compression::StoredChunks;
-use pactfs_types::checksum::{BlockSum, PartSum};
+use pactfs_types::checksum::{BlockSum, PartSum, SumKind};
 use pactfs_types::config::COPIES_MIN;
 use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal, Request, Response};
 use pactfs_types::ticket::{Signed, WriteTicket};
@@ -25,6 +25,7 @@ pub struct UnfinishedBlock {
     cluster: Arc<ClusterLink>,
     id: BlockId,
     pub bytes_max: u32,
+    pub sum_kind: SumKind,
     state: Mutex<State>,
 }
 
@@ -44,6 +45,10 @@ struct Holder {
     parts_kept: u32,
     /// How many it will have if the calls to it succeed. Zero after one has failed.
     parts_expected: u32,
+    /// How many puts of parts it has answered, which tells its pace.
+    parts_taken: u32,
+    /// The block goes on without it, until it is enlisted again.
+    is_left_behind: bool,
     turn: SendingTurn,
 }
 
@@ -52,8 +57,8 @@ struct Holder {
 pub type SendingTurn = Arc<tokio::sync::Mutex<usize>>;
 
 impl UnfinishedBlock {
-    pub fn new(cluster: Arc<ClusterLink>, id: BlockId, bytes_max: u32) -> Arc<Self> {
-        Arc::new(Self { cluster, id, bytes_max, state: Mutex::default() })
+    pub fn new(cluster: Arc<ClusterLink>, id: BlockId, bytes_max: u32, sum_kind: SumKind) -> Arc<Self> {
+        Arc::new(Self { cluster, id, bytes_max, sum_kind, state: Mutex::default() })
     }
 
     pub fn add_stretch(&self, sums: Vec<PartSum>, parts: &Arc<Vec<StoredChunks>>) {
@@ -67,15 +72,40 @@ impl UnfinishedBlock {
     }
 
     pub fn checksum(&self) -> BlockSum {
-        BlockSum::of(self.state.lock().sums.iter().copied())
+        self.sum_kind.block_sum(self.state.lock().sums.iter().copied())
     }
 
     /// Notes that a datanode is being brought up to so many `parts`.
     pub fn enlist(&self, name: NodeName, ticket: &Signed<WriteTicket>, parts: u32) {
-        let new = || Holder { ticket: ticket.clone(), parts_kept: 0, parts_expected: 0, turn: Arc::default() };
+        let new = || Holder {
+            ticket: ticket.clone(),
+            parts_kept: 0,
+            parts_expected: 0,
+            parts_taken: 0,
+            is_left_behind: false,
+            turn: Arc::default(),
+        };
         let mut state = self.state.lock();
         let holder = state.holders.entry(name).or_insert_with(new);
         (holder.ticket, holder.parts_expected) = (ticket.clone(), holder.parts_expected.max(parts));
+        holder.is_left_behind = false;
+    }
+
+    pub fn note_part_taken(&self, name: NodeName) {
+        self.state.lock().holders.entry(name).and_modify(|holder| holder.parts_taken += 1);
+    }
+
+    pub fn parts_taken(&self) -> BTreeMap<NodeName, u32> {
+        self.state.lock().holders.iter().map(|(&name, holder)| (name, holder.parts_taken)).collect()
+    }
+
+    /// Ends the puts of all stretches to this datanode. What it has kept can still be read back.
+    pub fn leave_behind(&self, name: NodeName) {
+        self.state.lock().holders.entry(name).and_modify(|it| (it.parts_expected, it.is_left_behind) = (0, true));
+    }
+
+    pub fn is_left_behind(&self, name: NodeName) -> bool {
+        self.state.lock().holders.get(&name).is_some_and(|holder| holder.is_left_behind)
     }
 
     pub fn turn_at(&self, name: NodeName) -> SendingTurn {
@@ -112,7 +142,9 @@ impl UnfinishedBlock {
         if lacking.is_empty() {
             self.state.lock().holders.entry(peer.name).and_modify(|holder| {
                 holder.parts_kept = holder.parts_kept.max(parts);
-                holder.parts_expected = holder.parts_expected.max(parts);
+                if !holder.is_left_behind {
+                    holder.parts_expected = holder.parts_expected.max(parts);
+                }
             });
         }
         Ok(lacking)
@@ -165,7 +197,7 @@ impl UnfinishedBlock {
                 Some((_, CallProgress::Ended(Ok((Response::Part(table), body))))) => {
                     let range = number * PART_BYTES..(number + 1) * PART_BYTES;
                     if let Some(part) = StoredChunks::verified(self.id, range, table, body)
-                        && part.part_sum() == self.state.lock().sums[number as usize]
+                        && part.part_sum(self.sum_kind) == self.state.lock().sums[number as usize]
                     {
                         return Ok(part);
                     }

@@ -9,6 +9,8 @@
 //!
 //! Each stretch of a streamed block is uploaded in the same way. It goes first to the datanodes that have those before it.
 
+mod lagging;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -60,6 +62,7 @@ pub struct BlockUpload {
     exchange: Option<Arc<PartExchange>>,
     /// The ticket's datanodes that have not been tried with it, in its order.
     candidates: Vec<Arc<DatanodePeer>>,
+    first_choices: Vec<NodeName>,
     puts: HedgedCalls<NodeName, PutResult>,
     /// The running puts, and for each whether we still count on it.
     running: BTreeMap<NodeName, bool>,
@@ -79,6 +82,8 @@ pub struct BlockUpload {
     parts_taken: Arc<AtomicUsize>,
     /// The most that any one copy has had taken.
     furthest: Arc<AtomicUsize>,
+    /// For each put of a stretch, how many parts of the block every datanode had taken when that began.
+    taken_before: BTreeMap<NodeName, BTreeMap<NodeName, u32>>,
 }
 
 impl BlockUpload {
@@ -92,6 +97,7 @@ impl BlockUpload {
         receipts: Vec<Signed<Receipt>>,
     ) -> Self {
         Self {
+            taken_before: BTreeMap::new(),
             slow_wait: plane.cluster.options.stuck_after,
             plane,
             tickets,
@@ -104,6 +110,7 @@ impl BlockUpload {
             tickets_used: 0,
             exchange: None,
             candidates: Vec::new(),
+            first_choices: Vec::new(),
             puts: HedgedCalls::new(),
             running: BTreeMap::new(),
             slow: BTreeSet::new(),
@@ -245,19 +252,6 @@ impl BlockUpload {
         self.holders.len() >= self.copies.into() || self.counted_on() == 0
     }
 
-    /// Waits for the last copies. A datanode that lags far behind the others is avoided for a while, or blocks
-    /// waiting for it would come to fill the upload budget. When all links are full every copy is slow, and to move on
-    /// would only send more. So the last may take twice as long as the others did.
-    pub async fn finish(&mut self) {
-        let cluster = self.plane.cluster.clone();
-        let patience = self.time_to_safety.min(cluster.options.datanode_timeout).max(cluster.options.stuck_after);
-        if cluster.host.timeout(patience, self.await_last_copies()).await.is_err() {
-            let lagging = self.running.keys().filter_map(|&name| cluster.datanodes.peer(name));
-            lagging.for_each(|peer| peer.suspect(&"it lags behind the other copies"));
-            self.await_last_copies().await;
-        }
-    }
-
     async fn await_last_copies(&mut self) {
         while !self.is_finished() && self.await_progress().await.is_ok() {
             self.start_puts();
@@ -362,6 +356,8 @@ impl BlockUpload {
             |name: &&NodeName| !self.running.contains_key(name) && self.holders().all(|holder| holder != **name);
         let names = self.in_order_of_preference(&ticket.claim.datanodes);
         self.candidates = names.iter().filter(untried).filter_map(|&name| datanodes.peer(name)).collect();
+        let sound = self.candidates.iter().filter(|peer| !peer.is_suspect()).map(|peer| peer.name);
+        self.first_choices = self.holders().chain(sound).take(self.copies.into()).collect();
         self.ticket = Some(ticket);
     }
 
@@ -370,7 +366,10 @@ impl BlockUpload {
         let mut others = named.to_vec();
         let Some(block) = &self.content.block else { return others };
         let (holders, datanodes) = (block.holders(), &self.plane.cluster.datanodes);
-        others.sort_by_key(|&other| holders.iter().filter(|&&holder| !datanodes.are_apart(holder, other)).count());
+        others.sort_by_cached_key(|&other| {
+            let is_laggard = datanodes.peer(other).is_some_and(|peer| peer.is_laggard());
+            (holders.iter().filter(|&&holder| !datanodes.are_apart(holder, other)).count(), is_laggard)
+        });
         others.extend(block.past_holders().into_iter().filter(|name| !named.contains(name)));
         others.retain(|other| !holders.contains(other));
         [holders, others].concat()
@@ -403,6 +402,7 @@ impl BlockUpload {
             self.began.insert(peer.name, began);
             if let Some(block) = &self.content.block {
                 block.enlist(peer.name, ticket, self.content.parts_so_far());
+                self.taken_before.insert(peer.name, block.parts_taken());
             }
             let sending = Sending {
                 plane: self.plane.clone(),
@@ -411,6 +411,7 @@ impl BlockUpload {
                 tickets: self.tickets.clone(),
                 copies: self.copies,
                 content: self.content.clone(),
+                first_choices: self.first_choices.clone(),
                 began,
                 exchange: self.exchange.clone(),
                 has_missed_a_pass: false.into(),

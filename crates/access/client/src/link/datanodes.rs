@@ -86,8 +86,15 @@ impl Datanodes {
         own.chain(others.into_iter().map(|peer| (peer.clone(), DataLane::Read))).collect()
     }
 
+    /// Those on which new blocks should not be placed.
     pub fn suspects(&self) -> Vec<NodeName> {
-        self.directory.lock().peers.values().filter(|peer| peer.is_suspect()).map(|peer| peer.name).collect()
+        self.directory
+            .lock()
+            .peers
+            .values()
+            .filter(|peer| peer.is_suspect() || peer.is_laggard())
+            .map(|peer| peer.name)
+            .collect()
     }
 
     /// Whether one failure could not take both: they are in different racks, or else on different hosts, as far as

@@ -71,6 +71,13 @@ impl Intake {
         self.lately(now).measured.values().map(|flow| flow.read_time).min().unwrap_or_default()
     }
 
+    /// Whether long reads from `datanode` have lately taken less time than a hard disk does for a run. If we have made none, that
+    /// goes by the others.
+    pub fn is_quick(&self, datanode: NodeName, now: Instant) -> bool {
+        let own = self.lately(now).measured.get(&datanode).map(|flow| flow.read_time);
+        own.unwrap_or_else(|| self.quickest_read(now)) < TELLING_TIME_MIN
+    }
+
     /// Whether any read has lately been so slow that our link may be full.
     pub fn is_slow(&self, now: Instant) -> bool {
         self.lately(now).measured.values().any(|flow| flow.read_time >= SLOW_READ_TIME_MIN)

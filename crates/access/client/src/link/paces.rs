@@ -15,22 +15,48 @@ pub const OUTLIER_FACTOR: f64 = 5.0;
 
 #[derive(Default)]
 pub struct Paces {
-    /// For each datanode its bytes a second, and when that was measured.
-    measured: Mutex<BTreeMap<NodeName, (f64, Instant)>>,
+    measured: Mutex<BTreeMap<NodeName, Pace>>,
     pub intake: Intake,
     pub latencies: Latencies,
 }
 
+struct Pace {
+    bytes_per_s: f64,
+    is_near: bool,
+    at: Instant,
+}
+
 impl Paces {
-    pub fn note(&self, datanode: NodeName, bytes: u64, since: Instant, now: Instant) {
-        self.measured.lock().insert(datanode, (bytes as f64 / (now - since).as_secs_f64(), now));
+    pub fn note(&self, datanode: NodeName, is_near: bool, bytes: u64, since: Instant, now: Instant) {
+        let bytes_per_s = bytes as f64 / (now - since).as_secs_f64();
+        self.measured.lock().insert(datanode, Pace { bytes_per_s, is_near, at: now });
     }
 
-    /// Whether another datanode is far faster, or none has been tried.
+    /// Whether another datanode is far faster, or none has been tried. One on our own machine says nothing of our link.
     pub fn may_be_outrun(&self, datanode: NodeName, now: Instant) -> bool {
         let mut paces = self.measured.lock();
-        paces.retain(|_, (_, at)| now - *at < EVIDENCE_AGE_MAX);
-        let Some(&(ours, _)) = paces.get(&datanode) else { return false };
-        paces.len() == 1 || paces.values().any(|&(theirs, _)| theirs > ours * OUTLIER_FACTOR)
+        paces.retain(|_, pace| now - pace.at < EVIDENCE_AGE_MAX);
+        let Some(ours) = paces.get(&datanode) else { return false };
+        let comparable = || paces.values().filter(|theirs| ours.is_near || !theirs.is_near);
+        comparable().count() == 1 || comparable().any(|theirs| theirs.bytes_per_s > ours.bytes_per_s * OUTLIER_FACTOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn our_own_slow_link_is_not_blamed_on_others_because_our_own_datanode_is_fast() {
+        let (paces, now) = (Paces::default(), Instant(Duration::from_secs(1)));
+        let [own, one, other] = ["dn1", "dn2", "dn3"].map(|name| name.parse().unwrap());
+        for (name, bytes) in [(own, 1000), (one, 10), (other, 12)] {
+            paces.note(name, name == own, bytes, Instant::default(), now);
+        }
+        assert!(!paces.may_be_outrun(one, now));
+        paces.note(other, false, 100, Instant::default(), now);
+        assert!(paces.may_be_outrun(one, now));
     }
 }

@@ -48,6 +48,8 @@ const PACED_BYTES_MIN: u64 = 256 << 10;
 const READ_PER_CHOICE: u32 = 2;
 /// A stream mostly reads from two datanodes at once, so a sound one may have only half of its link.
 const LAG_FACTOR: f64 = 2.5;
+/// A few blocks' time on a busy link.
+const LAGGARD_TIME: Duration = Duration::from_secs(10);
 
 /// Each has its own connection, so that reads and probes never queue behind our uploads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +105,7 @@ struct PeerHealth {
     last_sign_of_life: Instant,
     last_failed_probe: Option<Instant>,
     last_failed_route: Option<Instant>,
+    laggard_until: Instant,
     /// Set for a suspect, which stays one until it answers a probe. No user's call has to find that out.
     next_probe: Option<Instant>,
     /// Whether it last said that it is sick. If so it stays a suspect.
@@ -123,11 +126,11 @@ impl DatanodePeer {
         info: DatanodeInfo,
     ) -> Self {
         let is_near = options.near.as_ref() == Some(&info.host);
-        let for_reads = if is_near && options.local_reads { &pactfs_net::near(network) } else { network };
+        let for_bytes = if is_near && options.local_reads { &pactfs_net::near(network) } else { network };
         Self {
             name: info.name,
             is_near,
-            channels: [for_reads, network].map(|network| Channel::new(host, network, &info.addr, Role::Datanode)),
+            channels: [(); 2].map(|()| Channel::new(host, for_bytes, &info.addr, Role::Datanode)),
             renewals: Channel::new(host, network, &info.addr, Role::Datanode),
             address: Default::default(),
             machine: info.host,
@@ -317,7 +320,7 @@ impl DatanodePeer {
     }
 
     fn note_pace(&self, lane: DataLane, bytes: u64, since: Instant) {
-        self.paces.note(self.name, bytes, since, self.host.now());
+        self.paces.note(self.name, self.is_near, bytes, since, self.host.now());
         if lane == DataLane::Read && !self.is_near {
             self.paces.intake.note_read(self.name, bytes, since, self.host.now());
         }
@@ -389,6 +392,15 @@ impl DatanodePeer {
         }
     }
 
+    pub fn note_left_behind(&self) {
+        self.health.lock().laggard_until = self.host.now() + LAGGARD_TIME;
+    }
+
+    /// Whether a stream has lately left it behind. It answers probes as well as any, so only time ends that.
+    pub fn is_laggard(&self) -> bool {
+        self.host.now() < self.health.lock().laggard_until
+    }
+
     pub fn is_suspect(self: &Arc<Self>) -> bool {
         let mut health = self.health.lock();
         let Some(next_probe) = &mut health.next_probe else { return false };
@@ -448,6 +460,11 @@ impl DatanodePeer {
     /// Whether its last short reads took far longer than other datanodes' do.
     pub fn is_sluggish(&self) -> bool {
         self.paces.latencies.is_sluggish(self.name, self.host.now())
+    }
+
+    /// If not, its link or ours is the limit, and it matters little whether a copy is in memory.
+    pub fn answers_sooner_than_a_disk(&self) -> bool {
+        self.is_near || self.paces.intake.is_quick(self.name, self.host.now())
     }
 
     /// Whether its last answers came too slowly to give it another run.

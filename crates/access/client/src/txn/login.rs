@@ -159,7 +159,7 @@ impl Login {
             host: self.cluster.options.near.clone(),
             first: self.first(),
         };
-        let Response::Session { id, layout, lease_ms, ticket, may_stream } =
+        let Response::Session { id, layout, lease_ms, ticket, format } =
             self.cluster.ask_until(&request, deadline).await.map_err(|error| self.met(error))?
         else {
             return Err(unexpected());
@@ -168,7 +168,7 @@ impl Login {
         self.plane.side_reader.keep_ticket(asked_at, ticket);
         let renew_every =
             self.cluster.options.renew_every.min(Duration::from_millis(lease_ms) / RENEWALS_PER_LEASE_MIN);
-        let session = ClientSession::start(self.plane.clone(), id, layout.check()?, may_stream, renew_every);
+        let session = ClientSession::start(self.plane.clone(), id, layout.check()?, format, renew_every);
         *self.slot.current.lock() = Some(session.clone());
         Ok(session)
     }

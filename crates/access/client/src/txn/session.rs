@@ -42,7 +42,7 @@ const READERS_PER_RENEWAL_MAX: u32 = 256;
 pub struct ClientSession {
     pub id: SessionId,
     pub layout: Layout,
-    may_stream: bool,
+    format: pactfs_types::Format,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     plane: Arc<DataPlane>,
@@ -69,7 +69,7 @@ impl ClientSession {
         plane: Arc<DataPlane>,
         id: SessionId,
         layout: Layout,
-        may_stream: bool,
+        format: pactfs_types::Format,
         renew_every: Duration,
     ) -> Arc<Self> {
         let cluster = plane.cluster.clone();
@@ -89,7 +89,7 @@ impl ClientSession {
         let session = Arc::new(Self {
             id,
             layout,
-            may_stream,
+            format,
             uploads,
             plane,
             pins: SessionPins::new(cluster.clone(), id, renew_early.clone()),
@@ -120,15 +120,8 @@ impl ClientSession {
     ) -> Arc<Driver> {
         let mut state = self.state.lock();
         let (id, session) = (TxnId { session: self.id, seq: state.next_seq }, self.clone());
-        let blocks = OwnBlocks::new(
-            plane.clone(),
-            id,
-            warrant.clone(),
-            token,
-            self.layout,
-            self.may_stream,
-            self.uploads.clone(),
-        );
+        let blocks =
+            OwnBlocks::new(plane.clone(), id, warrant.clone(), token, self.layout, self.format, self.uploads.clone());
         let driver = Driver::new(plane.clone(), blocks, start, warrant, move || session.forget(id));
         state.next_seq += 1;
         state.open.insert(id.seq, Arc::downgrade(&driver));

@@ -256,9 +256,10 @@ async fn act_datanode(world: Arc<Mutex<World>>, place: usize, call: Call<Datanod
         datanode::Request::Renew(_) => Reply::new(Ok(datanode::Response::Renewed)),
         datanode::Request::PutFrom { .. }
         | datanode::Request::AskAddress
+        | datanode::Request::GetOfCopy { .. }
         | datanode::Request::GetRouted(_)
         | datanode::Request::GetPiece(_)
-        | datanode::Request::AskIntakeDelay
+        | datanode::Request::AskLinkSpeed
         | datanode::Request::PutPart(_)
         | datanode::Request::Keep { .. }
         | datanode::Request::GetPart { .. } => {
@@ -355,7 +356,7 @@ impl World {
                 layout: Layout { block_bytes: BLOCK_BYTES_MIN, copies: 3 },
                 lease_ms: LEASE_MS,
                 ticket,
-                may_stream: false,
+                format: pactfs_types::Format::FIRST,
             },
             Request::Renew(_) => {
                 Response::Renewed { aborted: Vec::new(), is_outdated: false, prognoses: Vec::new(), ticket }
@@ -374,6 +375,7 @@ impl World {
                         bearer,
                         validity: VALIDITY,
                         mark: None,
+                        allows_keyed_sum: false,
                     })
                 };
                 Response::Tickets((first..first + count).map(ticket).collect())

@@ -58,7 +58,8 @@ pub fn start(
 impl Notary {
     /// From phantoms drawn at random, in different racks.
     pub fn receipts(&self, block: BlockId, bytes: u32) -> impl Iterator<Item = Signed<Receipt>> {
-        let (first_rack, checksum) = (rand::random_range(0..RACKS), BlockSum(rand::random()));
+        let (first_rack, checksum) =
+            (rand::random_range(0..RACKS), BlockSum(rand::random(), pactfs_types::checksum::SumKind::Keyed));
         (first_rack..first_rack + COPIES).map(move |rack| {
             let (datanode, key) = &self.0[rand::random_range(0..PHANTOMS / RACKS) * RACKS + rack % RACKS];
             let copy = CopyId { block, nonce: rand::random() };

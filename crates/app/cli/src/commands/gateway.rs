@@ -13,7 +13,8 @@ use crate::address::{default_port, with_port};
 use crate::context::{Context, cores, host_name};
 use crate::{daemon, output};
 
-/// An upload holds two stretches in memory. With the usual 16 parts, one alone would take the process past 64 MiB.
+/// An upload holds two stretches in memory, and one more for a copy that lags. With the usual 16 parts, one upload alone would take
+/// the process past 64 MiB. Blocks of 1 MiB are not streamed, and get as much.
 const STRETCH_PARTS: u32 = 8;
 
 #[derive(Args)]
@@ -86,6 +87,8 @@ impl GatewayArgs {
             timeout: context.timeout,
             near: Some(host_name()),
             stretch_parts: STRETCH_PARTS,
+            lagging_parts_max: STRETCH_PARTS,
+            upload_bytes_max: 3 * STRETCH_PARTS * pactfs_types::datanode::PART_BYTES,
             ..Options::from_env()
         };
         let (client, tls) = (Client::connect(&file, options)?, self.tls_cert.zip(self.tls_key));

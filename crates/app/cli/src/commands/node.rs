@@ -324,6 +324,7 @@ impl ServeCommand {
                 why = follower.run(|| namenode.as_ref()?.format_in_force()) => Host::current().halt(&why.to_string()),
                 never = pactfs_allocator::keep_spares(), if role == Role::Worker => match never {},
                 never = pactfs_allocator::pool_buffers(), if role == Role::Worker => match never {},
+                never = pactfs_allocator::pool_only_parts(), if role == Role::Datanode => match never {},
                 never = pactfs_allocator::return_unused_memory(), if stays_small => match never {},
             }
         })?;

@@ -63,6 +63,21 @@ fn a_flipped_bit_is_found_and_mended() {
     wait_until_whole(&cluster);
 }
 
+/// Whole parts leave the page cache unchecked, so only the reader can tell. It reads too soon for the scrubbers to help.
+#[test]
+fn rot_that_a_reader_finds_is_made_known_to_the_datanode() {
+    let layout = Layout { block_bytes: 1 << 20, copies: 3 };
+    let (cluster, data) = (Cluster::with(ClusterShape { layout, ..small() }), random_bytes(1 << 20));
+    cluster.put("/file", &data);
+    wait_until_whole(&cluster);
+    let holders = holders(&extents(&cluster, "/file")[0]);
+    holders.iter().for_each(|holder| assert!(flip_a_bit(&cluster.dir().join(holder), &data[9000..][..64])));
+    cluster.try_sh("pactfs cat /file").failed(1, "/file");
+    let knows =
+        |holder: &String| fs::read_to_string(cluster.node(holder).unwrap().log).unwrap().contains("a copy is corrupt");
+    assert!(holders.iter().any(knows));
+}
+
 #[test]
 fn a_block_with_no_intact_copy_is_an_error_that_names_the_file() {
     let (cluster, data) = (Cluster::new(), random_bytes(2 * BLOCK_BYTES));

@@ -92,10 +92,10 @@ async fn encode(
 
 async fn read_own_copy(
     transfer: &FragmentTransfer,
-    &CodingOrder { block, block_bytes, .. }: &CodingOrder,
+    &CodingOrder { block, block_bytes, checksum, .. }: &CodingOrder,
     rows: &Range<u32>,
 ) -> Option<PerFragment<Vec<Cell>>> {
-    transfer.store.held(block).filter(|held| held.stored.fragment.is_none())?;
+    let copy = transfer.store.copy_with(block, checksum)?;
     let mut stripe = PerFragment::<Vec<Cell>>::default();
     for (number, cells) in (0..DATA_FRAGMENTS).zip(&mut stripe) {
         let Range { start, end } = Fragment { number, block_bytes }.data_range();
@@ -107,7 +107,7 @@ async fn read_own_copy(
             *cells = Cell::split(&tables.pop()?.ok()?, &body);
         }
     }
-    Some(stripe)
+    (transfer.store.copy_with(block, checksum) == Some(copy)).then_some(stripe)
 }
 
 async fn prove(transfer: &FragmentTransfer, order: &CodingOrder) -> Result<CodingProgress, Refusal> {

@@ -78,7 +78,7 @@ impl FragmentTransfer {
             return Err(Refusal::Invalid(format!("no block has {fragment:?}")));
         }
         let whole = WholeBlock { block, bytes: fragment.nominal_bytes(), checksum, fragment: Some(fragment) };
-        let stored = self.store.put(BlockPart::new(whole, offset, chunks, body)?.replacing_rot()).await?;
+        let stored = self.store.put(BlockPart::new(whole, offset, chunks, body)?.copied()).await?;
         Ok(stored.map_or(Response::PartTaken, |stored| Response::Fragment { stored, chunks: Vec::new() }))
     }
 }

@@ -12,6 +12,7 @@
 
 mod cache;
 mod directory;
+mod link_meter;
 mod map;
 mod outliers;
 mod peer;
@@ -20,13 +21,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pactfs_coding::Cell;
 use pactfs_host::Host;
 use pactfs_net::Caller;
 use pactfs_types::checksum::{self, CHUNK_BYTES};
 use pactfs_types::coding::{Fragment, PARITY_FRAGMENTS};
 use pactfs_types::datanode::{Refusal, Request, Response};
-use pactfs_types::routes::{GetPiece, Holder, PIECE_BYTES, RoutedBlock, Sharing};
+use pactfs_types::routes::{GetPiece, Holder, LinkSpeed, PIECE_BYTES, RoutedBlock, Sharing};
 use pactfs_types::{BlockId, NodeName};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -34,6 +36,7 @@ use tokio::sync::Semaphore;
 use self::cache::{Fetching, Piece, PieceCache};
 pub use self::directory::Directory;
 use self::directory::Machines;
+use self::outliers::Departing;
 use self::peer::{GiveUp, RoutePeer};
 use crate::coding::degraded::DegradedReader;
 use crate::crowds::Crowds;
@@ -134,9 +137,13 @@ impl Router {
         Ok((piece.chunks.to_vec(), self.sharing_of(&block, range.start, piece.sharing)))
     }
 
-    /// See [`Response::IntakeDelay`].
-    pub fn intake_delay(&self) -> Option<Duration> {
-        self.directory.outliers.intake_delay(self.host.now())
+    pub fn link_speed(&self) -> LinkSpeed {
+        self.directory.outliers.link_speed(self.host.now())
+    }
+
+    /// The same bytes of a piece, which count as sent once they are dropped.
+    pub fn until_sent(&self, body: Bytes) -> Bytes {
+        Bytes::from_owner(Departing { body, host: self.host.clone(), outliers: self.directory.outliers.clone() })
     }
 
     pub async fn tidy(self: Arc<Self>) {
@@ -277,7 +284,7 @@ impl Router {
         let is_crowded = self.crowds.is_crowded(block.id, asked_at);
         let request = Request::GetPiece(GetPiece { block: block.clone(), offset: range.start, hops_left, is_crowded });
         let (answer, body) = peer.call(&request, give_up, self.timeout).await.map_err(|_| Refusal::Busy)?;
-        let Response::Piece { chunks, sharing, waited, intake_delay } = answer? else { return Err(Refusal::Corrupt) };
+        let Response::Piece { chunks, sharing, waited, link_speed } = answer? else { return Err(Refusal::Corrupt) };
         if !checksum::matches(block.id, range.clone(), &chunks, &body) {
             return Err(Refusal::Corrupt);
         }
@@ -285,7 +292,7 @@ impl Router {
         if range.len() == PIECE_BYTES as usize {
             outliers.note_piece(peer.name, asked_at + waited, now);
         }
-        outliers.note_intake_delay(peer.name, intake_delay, now);
+        outliers.note_link_speed(peer.name, link_speed, now);
         Ok(Piece { chunks: Cell::split(&chunks, &body).into(), sharing })
     }
 

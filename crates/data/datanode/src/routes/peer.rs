@@ -157,10 +157,8 @@ impl RoutePeer {
         }
         let peer = self.clone();
         self.host.detach(async move {
-            if let Ok(Ok(Response::IntakeDelay(delay))) =
-                peer.channel.call(&Request::AskIntakeDelay, PROBE_TIMEOUT).await
-            {
-                peer.outliers.note_intake_delay(peer.name, delay, peer.host.now());
+            if let Ok(Ok(Response::LinkSpeed(speed))) = peer.channel.call(&Request::AskLinkSpeed, PROBE_TIMEOUT).await {
+                peer.outliers.note_link_speed(peer.name, speed, peer.host.now());
                 peer.note_alive();
             }
             let mut health = peer.health.lock();

@@ -54,7 +54,7 @@ impl GroupWriter<'_> {
         if upload.admit(part)? {
             let written = promise_room(volume, upload, part)
                 .and_then(|()| upload.write(part).map_err(|error| volume.refuse_write(error)));
-            let is_wrong = upload.is_wrong();
+            let is_wrong = upload.is_wrong(&volume.tag_key);
             // The parts that were kept may be the last that there are.
             if is_wrong || (written.is_err() && !self.is_kept(block)) {
                 self.abandon(block);
@@ -69,7 +69,7 @@ impl GroupWriter<'_> {
 
     fn touch(&mut self, block: BlockId) -> Option<&mut PartialCopy> {
         let upload = self.uploads.get_mut(&block)?;
-        upload.read_once();
+        upload.read_once(&self.volume.tag_key);
         // The parts that an earlier process wrote count from when they are found.
         let found = upload.pages_written.saturating_sub(upload.place.size.pages);
         upload.place.size.pages += found;
@@ -90,11 +90,12 @@ impl GroupWriter<'_> {
         let mut index = self.volume.index.lock();
         if let Some(held) = index.get(block) {
             let same = (held.stored.bytes, held.stored.fragment) == (bytes, fragment)
-                && checksum.is_none_or(|checksum| checksum == held.stored.checksum);
+                && checksum.is_none_or(|checksum| checksum.agrees_with(held.stored.checksum))
+                && part.copied_from.is_none_or(|checksum| checksum == held.stored.checksum);
             match held.condition {
                 Condition::Doomed => return Err(Refusal::Busy),
                 _ if !same && !part.is_open_ended => return Err(other_content(block)),
-                Condition::Corrupt if part.replaces_rot => {}
+                Condition::Corrupt if part.copied_from.is_some() => {}
                 _ => return held.vouch().map(Some),
             }
         }
@@ -113,7 +114,7 @@ impl GroupWriter<'_> {
             self.volume.refuse_write(error)
         })?;
         self.volume.index.lock().note_place(block, place);
-        self.uploads.insert(block, PartialCopy::new(whole, part.is_open_ended, place, file));
+        self.uploads.insert(block, PartialCopy::new(whole, part.is_open_ended, part.kind, place, file));
         Ok(None)
     }
 
@@ -126,7 +127,8 @@ impl GroupWriter<'_> {
 
     pub fn commit(&mut self, waiting: Vec<(BlockId, oneshot::Sender<PutOutcome>)>) {
         let finished = Vec::from_iter(waiting.iter().filter_map(|(block, _)| self.uploads.remove(block)));
-        let record = |upload: &PartialCopy| (upload.record(self.volume.host.random() as u32), upload.file.clone());
+        let Volume { host, tag_key, .. } = self.volume;
+        let record = |upload: &PartialCopy| (upload.record(host.random() as u32, tag_key), upload.file.clone());
         let mut copies: Vec<_> = finished.iter().map(record).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
         // After a failed fsync nobody hears anything before the process halts.

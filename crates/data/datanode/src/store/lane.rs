@@ -14,12 +14,15 @@ use parking_lot::Mutex;
 use super::group::{GroupWriter, KeepRequest, PutOutcome, Taken};
 use super::group_size::GroupSizer;
 use super::part::{BlockPart, WholeBlock};
-use super::partial::PartialCopy;
+use super::partial::{PartialCopy, RUN_PARTS};
 use super::record::{CopyRecord, PAGE_BYTES, pages_of};
 use super::segments::{LANES, Segments};
 use super::volume::{Volume, warn_if_unfreed};
 use crate::config::Tunables;
 use crate::vitals::{DiskWork, VitalsMeter};
+
+/// A lane's whole queue, if its parts are full.
+const FOLLOWERS_SOUGHT_MAX: usize = 512;
 
 pub enum LaneRequest {
     Put(BlockPart, oneshot::Sender<PutOutcome>),
@@ -176,12 +179,27 @@ impl WriteLane {
         while bytes < queue.sizer.group_bytes()
             && let Some(request) = queue.parts.pop_front()
         {
-            bytes += cost(&request);
+            let (first, followers) = (group.len(), queue.take_followers(&request));
             group.push(request);
+            group.extend(followers);
+            bytes += group[first..].iter().map(cost).sum::<u64>();
         }
         queue.bytes -= bytes;
         queue.running = !group.is_empty();
         queue.running.then_some(group)
+    }
+}
+
+impl PartQueue {
+    /// Takes the parts that continue this one on the disk, if they are among the next few. The page cache does not gather those that
+    /// bypass it, so without this a hard disk that several writers share would seek for each.
+    fn take_followers(&mut self, request: &LaneRequest) -> Vec<LaneRequest> {
+        let LaneRequest::Put(first @ BlockPart { bypasses_cache: true, .. }, _) = request else { return Vec::new() };
+        let take = |number| {
+            let is_it = |other: &LaneRequest| matches!(other, LaneRequest::Put(it, _) if (it.whole.block, it.number()) == (first.whole.block, number));
+            self.parts.remove(self.parts.iter().take(FOLLOWERS_SOUGHT_MAX).position(is_it)?)
+        };
+        (first.number() + 1..first.number() + RUN_PARTS).map_while(take).collect()
     }
 }
 

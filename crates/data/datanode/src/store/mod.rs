@@ -1,7 +1,7 @@
 //! The block store: write-once copies on one disk. It knows nothing of tickets or of the coordinator.
 //!
 //! - A copy is in the index, and so can be read or vouched for, only after its fsync.
-//! - No byte leaves without having matched its sum.
+//! - No byte leaves without having matched its sum, unless its reader has agreed to `lending`.
 //! - A copy goes only when it is doomed, or is corrupt and a whole one has taken its place, and its space is then given back to the disk.
 //! - A segment whose table cannot be read stays until the coordinator says that no block needs it.
 //! - A failed fsync halts the process, since the kernel may have dropped the pages and would not say so again.
@@ -16,12 +16,14 @@ mod group;
 mod group_size;
 mod index;
 mod lane;
+mod lending;
 mod part;
 mod partial;
 mod record;
 mod segments;
 mod slot;
 mod summary;
+mod tags;
 mod volume;
 
 use std::io;
@@ -35,8 +37,9 @@ use futures::channel::oneshot;
 use pactfs_host::{Disk, File, Host, Instant};
 use pactfs_net::Caller;
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::{CHUNK_BYTES, Chunk};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk};
 use pactfs_types::datanode::{GET_BYTES_MAX, GetFragment, PART_BYTES, PartSet, ReadPurpose, Refusal};
+use pactfs_types::ticket::Key;
 use pactfs_types::{BlockId, CopyId, Format, TxnId};
 use tokio::sync::{Notify, Semaphore, SetOnce};
 
@@ -48,6 +51,7 @@ use self::record::{CopyRecord, ReadFrom};
 use self::segments::LANES;
 pub(crate) use self::segments::check_format;
 pub use self::slot::TABLE_BYTES;
+pub use self::tags::TagKey;
 use self::volume::{Volume, is_full, is_shortage, warn_if_unfreed};
 use crate::config::Tunables;
 use crate::vitals::VitalsMeter;
@@ -101,9 +105,10 @@ impl BlockStore {
         host: Host,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
+        ticket_key: &Key,
         tunables: Tunables,
     ) -> io::Result<Arc<Self>> {
-        let (volume, unfinished) = Volume::recover(host, disk, capacity_bytes, &tunables)?;
+        let (volume, unfinished) = Volume::recover(host, disk, capacity_bytes, TagKey::new(ticket_key), &tunables)?;
         let lanes: [WriteLane; LANES] = Default::default();
         // Of two for one block, the later is the one that its writer counts on.
         for record in unfinished.into_iter().rev().filter(|_| !volume.segments.is_read_only) {
@@ -129,6 +134,8 @@ impl BlockStore {
 
     /// Stores a part. Returns the copy if the block is now whole and durable, or was already.
     pub async fn put(self: &Arc<Self>, part: BlockPart) -> Result<Option<StoredCopy>, Refusal> {
+        // Here, while its bytes are still in this processor's cache.
+        let part = part.tagged(&self.volume.tag_key);
         // The lane would vouch for a copy that is here already.
         self.prepare_to_vouch(part.whole.block).await?;
         self.ask_lane(lane_of(&part.whole), part.whole.block, |answer| LaneRequest::Put(part, answer)).await
@@ -400,6 +407,13 @@ impl BlockStore {
 
     pub fn held(&self, block: BlockId) -> Option<HeldCopy> {
         self.volume.index.lock().get(block)
+    }
+
+    /// The whole copy of `block`, if it has just this checksum. A writer may have stored other bytes under that id, and one copy
+    /// may take another's place. So what is read counts only if this gives the same before and after.
+    pub fn copy_with(&self, block: BlockId, checksum: BlockSum) -> Option<CopyId> {
+        let stored = self.held(block)?.stored;
+        (stored.fragment.is_none() && stored.checksum == checksum).then_some(stored.copy)
     }
 
     /// The condition of this very copy, or nothing once it is durably gone.

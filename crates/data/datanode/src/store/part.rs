@@ -4,11 +4,13 @@ use bytes::Bytes;
 use pactfs_compression::StoredChunks;
 use pactfs_net::Caller;
 use pactfs_types::BlockId;
-use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk, PartSum};
+use pactfs_types::checksum::{BlockSum, CHUNK_BYTES, Chunk, PartSum, SumKind};
 use pactfs_types::coding::Fragment;
 use pactfs_types::config::BLOCK_BYTES_MAX;
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use pactfs_types::ticket::Bearer;
+
+use super::tags::TagKey;
 
 /// The block that a part belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,8 +29,12 @@ pub struct BlockPart {
     /// If so, `whole` has only the most bytes that the block may come to.
     pub(super) is_open_ended: bool,
     pub(super) chunks: StoredChunks,
+    pub(super) kind: SumKind,
+    /// The store adds the tag.
     pub(super) sum: PartSum,
-    pub(super) replaces_rot: bool,
+    /// Set if datanodes have made it from copies or fragments of a block with just this checksum. No writer can set it.
+    pub(super) copied_from: Option<BlockSum>,
+    pub(super) bypasses_cache: bool,
     /// None for a repair or a compaction.
     pub(super) writer: Option<Bearer>,
     sender: Option<Caller>,
@@ -36,6 +42,11 @@ pub struct BlockPart {
 
 impl BlockPart {
     pub fn new(whole: WholeBlock, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
+        let kind = whole.checksum.filter(|_| whole.fragment.is_none()).map_or(SumKind::Plain, BlockSum::kind);
+        Self::checked(whole, kind, offset, table, body)
+    }
+
+    fn checked(whole: WholeBlock, kind: SumKind, offset: u32, table: Vec<Chunk>, body: Bytes) -> Result<Self, Refusal> {
         let WholeBlock { block, bytes, checksum, fragment } = whole;
         if !(1..=BLOCK_BYTES_MAX).contains(&bytes) {
             return Err(Refusal::Invalid(format!("a block has 1 to {BLOCK_BYTES_MAX} bytes, not {bytes}")));
@@ -51,17 +62,28 @@ impl BlockPart {
         if fragment.is_none() && !chunks.fills_range() {
             return Err(Refusal::Invalid(format!("the part of block {block} has a chunk of the wrong length")));
         }
-        let sum = chunks.part_sum();
-        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| checksum != BlockSum::of([sum])) {
+        let sum = chunks.part_sum(kind);
+        if bytes <= PART_BYTES && checksum.is_some_and(|checksum| !checksum.agrees_with(kind.block_sum([sum]))) {
             return Err(wrong_checksum(block));
         }
-        Ok(Self { whole, is_open_ended: false, chunks, sum, replaces_rot: false, writer: None, sender: None })
+        Ok(Self {
+            whole,
+            is_open_ended: false,
+            chunks,
+            kind,
+            sum,
+            copied_from: None,
+            bypasses_cache: false,
+            writer: None,
+            sender: None,
+        })
     }
 
     /// As [`BlockPart::new`], for a block that goes on beyond this part, up to `bytes_max`.
     pub fn of_unfinished(
         block: BlockId,
         bytes_max: u32,
+        kind: SumKind,
         offset: u32,
         table: Vec<Chunk>,
         body: Bytes,
@@ -69,9 +91,8 @@ impl BlockPart {
         if offset.saturating_add(PART_BYTES) >= bytes_max {
             return Err(Refusal::Invalid(format!("the last part of block {block} must bring the block's checksum")));
         }
-        let part =
-            Self::new(WholeBlock { block, bytes: bytes_max, checksum: None, fragment: None }, offset, table, body)?;
-        Ok(Self { is_open_ended: true, ..part })
+        let whole = WholeBlock { block, bytes: bytes_max, checksum: None, fragment: None };
+        Ok(Self { is_open_ended: true, ..Self::checked(whole, kind, offset, table, body)? })
     }
 
     pub fn stored_bytes(&self) -> usize {
@@ -94,10 +115,20 @@ impl BlockPart {
         Self { sender: Some(sender), ..self }
     }
 
-    /// If the store holds a corrupt copy, a new one is then begun beside it. Only the block's checksum can show that the
-    /// new one is better.
-    pub fn replacing_rot(self) -> Self {
-        Self { replaces_rot: self.whole.checksum.is_some(), ..self }
+    /// Says that it comes from copies or fragments that have the block's checksum, if that is known. A copy that is made only of
+    /// such parts takes over that checksum's tag. If the store holds a corrupt copy, the new one is begun beside it.
+    pub fn copied(self) -> Self {
+        Self { copied_from: self.whole.checksum, ..self }
+    }
+
+    /// It is then written straight to the disk, where that can be done.
+    pub fn bypassing_cache(self, bypasses_cache: bool) -> Self {
+        Self { bypasses_cache, ..self }
+    }
+
+    pub(super) fn tagged(self, key: &TagKey) -> Self {
+        let sum = key.tag_part(self.kind, self.sum, self.whole.block, self.chunks.table(), self.chunks.body());
+        Self { sum, ..self }
     }
 
     pub(super) fn is_withdrawn(&self) -> bool {
@@ -114,6 +145,12 @@ impl BlockPart {
 }
 
 impl WholeBlock {
+    /// Whether they are equal but for their checksums' tags, which a writer does not know.
+    pub(super) fn agrees_with(self, other: Self) -> bool {
+        let sums_agree = self.checksum.zip(other.checksum).is_some_and(|(ours, theirs)| ours.agrees_with(theirs));
+        self == other || (sums_agree && self == Self { checksum: self.checksum, ..other })
+    }
+
     /// The size of the part at `offset`.
     pub fn part_bytes(&self, offset: u32) -> u32 {
         PART_BYTES.min(self.bytes - offset)

@@ -9,19 +9,25 @@ use std::sync::Arc;
 
 use pactfs_host::File;
 use pactfs_types::CopyId;
-use pactfs_types::checksum::{BlockSum, Chunk, PartSum};
+use pactfs_types::checksum::{BlockSum, Chunk, PartSum, SumKind};
 use pactfs_types::datanode::{PART_BYTES, PartSet, Refusal};
 
 use super::index::other_content;
 use super::part::{BlockPart, WholeBlock};
 use super::record::{Allocation, CopyRecord, CopySize, ReadFrom, pages_of};
+use super::tags::TagKey;
 
 /// This takes a hard disk about 20 ms, which is worth a seek, and is all that anybody else waits for it.
-const RUN_PARTS: u32 = 4;
+pub const RUN_PARTS: u32 = 4;
 
 pub struct PartialCopy {
     whole: WholeBlock,
     is_open_ended: bool,
+    kind: SumKind,
+    /// See [`BlockPart::copied`].
+    copied_from: Option<BlockSum>,
+    /// Whether every part that it has been offered was copied so.
+    is_only_copied: bool,
     /// Its size is the room that has been promised to it.
     pub place: Allocation,
     pub file: Arc<dyn File>,
@@ -38,10 +44,13 @@ pub struct PartialCopy {
 }
 
 impl PartialCopy {
-    pub fn new(whole: WholeBlock, is_open_ended: bool, place: Allocation, file: Arc<dyn File>) -> Self {
+    pub fn new(whole: WholeBlock, is_open_ended: bool, kind: SumKind, place: Allocation, file: Arc<dyn File>) -> Self {
         Self {
             whole,
             is_open_ended,
+            kind,
+            copied_from: None,
+            is_only_copied: !is_open_ended,
             place,
             file,
             is_streamed: is_open_ended,
@@ -54,13 +63,13 @@ impl PartialCopy {
         }
     }
 
-    pub fn recovered(CopyRecord { copy, place, .. }: CopyRecord, file: Arc<dyn File>) -> Self {
+    pub fn recovered(CopyRecord { copy, checksum, place, .. }: CopyRecord, file: Arc<dyn File>) -> Self {
         let whole = WholeBlock { block: copy.block, bytes: place.size.bytes, checksum: None, fragment: None };
-        Self { is_unread: true, ..Self::new(whole, true, place, file) }
+        Self { is_unread: true, ..Self::new(whole, true, checksum.kind(), place, file) }
     }
 
     /// Finds the parts that an earlier process wrote, by their sums. A restart would be slow if it did so for every copy.
-    pub fn read_once(&mut self) {
+    pub fn read_once(&mut self, key: &TagKey) {
         if !std::mem::take(&mut self.is_unread) {
             return;
         }
@@ -70,7 +79,8 @@ impl PartialCopy {
             body.clear();
             let range = number * PART_BYTES..(number + 1) * PART_BYTES;
             if let Ok(table) = record.read(&*self.file, range, ReadFrom::Disk, &mut body) {
-                self.note_part(number, &table, PartSum::of(&table, &body));
+                let sum = key.tag_part(self.kind, self.kind.part_sum(&table, &body), self.whole.block, &table, &body);
+                self.note_part(number, &table, sum);
             }
         }
     }
@@ -85,12 +95,14 @@ impl PartialCopy {
                     && self.parts.without(whole_parts).is_empty()
             }
             (false, true) => part.offset() + PART_BYTES < self.whole.bytes,
-            _ => part.whole == self.whole,
+            _ => part.whole.agrees_with(self.whole),
         };
         let is_new = !self.parts.contains(part.number());
-        if !fits || !(is_new || self.sums[part.number() as usize] == part.sum) {
+        if !fits || part.kind != self.kind || !(is_new || self.sums[part.number() as usize] == part.sum) {
             return Err(other_content(self.whole.block));
         }
+        self.copied_from = self.copied_from.or(part.copied_from);
+        self.is_only_copied &= part.copied_from.is_some() && part.copied_from == self.copied_from;
         if !part.is_open_ended {
             (self.whole, self.is_open_ended) = (part.whole, false);
             self.sums.truncate(self.whole.bytes.div_ceil(PART_BYTES) as usize);
@@ -127,28 +139,36 @@ impl PartialCopy {
         !self.is_open_ended && self.parts == PartSet::first(self.sums.len() as u32)
     }
 
-    /// Whether it is whole, and yet not what its writer said it would be.
-    pub fn is_wrong(&self) -> bool {
-        self.is_whole() && self.whole.checksum.is_some_and(|checksum| checksum != self.checksum())
+    /// Whether it is whole, and yet not what its writer or a repair said it would be.
+    pub fn is_wrong(&self, key: &TagKey) -> bool {
+        let is_unlike = |sum: BlockSum| {
+            self.whole.checksum.is_some_and(|said| !said.agrees_with(sum))
+                || self.copied_from.is_some_and(|said| said != sum)
+        };
+        self.is_whole() && is_unlike(self.checksum(key))
     }
 
-    fn checksum(&self) -> BlockSum {
-        BlockSum::of(self.sums.iter().copied())
+    /// The key may have been replaced since the block was written, so a pure copy keeps its original's tag. If a writer has had
+    /// any hand in it, the tag is that of the bytes that are here.
+    fn checksum(&self, key: &TagKey) -> BlockSum {
+        let found = key.block_sum(self.kind, self.whole.block, self.whole.bytes, &self.sums);
+        self.copied_from.filter(|original| self.is_only_copied && original.agrees_with(found)).unwrap_or(found)
     }
 
     /// It is the same at each call, so its slot can be written again without a risk of tearing it.
     pub fn unfinished_record(&self) -> CopyRecord {
         let size = CopySize { pages: 0, ..self.place.size };
-        CopyRecord::unfinished(self.whole.block, Allocation { size, ..self.place })
+        let record = CopyRecord::unfinished(self.whole.block, Allocation { size, ..self.place });
+        CopyRecord { checksum: BlockSum([0; _], self.kind), ..record }
     }
 
     /// For one that is whole.
-    pub fn record(&self, nonce: u32) -> CopyRecord {
+    pub fn record(&self, nonce: u32, key: &TagKey) -> CopyRecord {
         let size = CopySize { bytes: self.whole.bytes, pages: self.pages_written };
         let copy = CopyId { block: self.whole.block, nonce };
         CopyRecord {
             copy,
-            checksum: self.checksum(),
+            checksum: self.checksum(key),
             place: Allocation { size, ..self.place },
             fragment: self.whole.fragment,
         }

@@ -12,10 +12,11 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use pactfs_host::File;
+use pactfs_host::{File, FileSpan};
 use pactfs_types::block_manager::StoredCopy;
-use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk, PartSum};
+use pactfs_types::checksum::{self, BlockSum, CHUNK_BYTES, Chunk};
 use pactfs_types::coding::Fragment;
 use pactfs_types::datanode::{PART_BYTES, RUN_BYTES, Refusal, SMALL_BLOCK_BYTES_MAX};
 use pactfs_types::{BlockId, CopyId};
@@ -25,6 +26,7 @@ use super::part::{BlockPart, origin};
 /// Parts start on a page of their own. So writing one never rewrites another, and a hole frees all of its space.
 pub const PAGE_BYTES: u64 = 4096;
 const ENTRY_BYTES: usize = 8;
+const _: () = assert!((PART_BYTES / CHUNK_BYTES) as usize * ENTRY_BYTES == pactfs_host::BULK_BODY_PAGE_OFFSET);
 const PART_STRIDE: u64 = PART_BYTES as u64 + PAGE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +94,9 @@ impl Allocation {
         let words = part.chunks.table().iter().flat_map(|chunk| [chunk.stored_bytes, chunk.sum]);
         let table: Vec<u8> = words.flat_map(u32::to_le_bytes).collect();
         let start = self.part_start(part.offset());
+        if part.bypasses_cache {
+            return file.write_past_cache(start, &table, part.chunks.body());
+        }
         file.write_at(start, &table)?;
         file.write_at(start + table.len() as u64, part.chunks.body())
     }
@@ -107,6 +112,15 @@ pub enum ReadFrom {
     /// Fail rather than wait for the disk.
     Cache,
     Disk,
+}
+
+impl ReadFrom {
+    fn read_onto(self, file: &dyn File, offset: u64, bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        match self {
+            Self::Cache => file.read_cached_onto(offset, bytes, out),
+            Self::Disk => file.read_onto(offset, bytes, out),
+        }
+    }
 }
 
 impl CopyRecord {
@@ -154,6 +168,18 @@ impl CopyRecord {
         Ok(table)
     }
 
+    /// The table of `range` and where its bytes are, if it is one whole part and in the page cache. They are not checked, so a
+    /// rotten table must not lead beyond that part.
+    pub fn lend(&self, file: Arc<dyn File>, range: Range<u32>) -> Option<(Vec<Chunk>, FileSpan)> {
+        let part_end = self.place.size.bytes.min(range.start + PART_BYTES);
+        (range.start.is_multiple_of(PART_BYTES) && range.end == part_end).then_some(())?;
+        file.stop_reading_ahead();
+        let (table, offset) = self.locate(&*file, &range, ReadFrom::Cache).ok()?;
+        let bytes = checksum::stored_bytes(&table);
+        let is_lent = offset + bytes as u64 <= self.place.span().end && file.is_cached(offset, bytes);
+        is_lent.then_some((table, FileSpan { file, offset, bytes }))
+    }
+
     /// Has the disk read from the part that holds `offset` to the end of its run, in one sweep.
     pub fn read_ahead(&self, file: &dyn File, offset: u32) {
         let run_end = self.place.part_start((offset + 1).next_multiple_of(RUN_BYTES));
@@ -169,10 +195,10 @@ impl CopyRecord {
         for offset in (0..bytes).step_by(PART_BYTES as usize) {
             part.clear();
             let table = self.read_in_part(file, offset..bytes.min(offset + PART_BYTES), ReadFrom::Disk, &mut part)?;
-            sums.push(PartSum::of(&table, &part));
+            sums.push(self.checksum.kind().part_sum(&table, &part));
             after_each_part();
         }
-        if BlockSum::of(sums) == self.checksum { Ok(()) } else { Err(mismatch()) }
+        if self.checksum.kind().block_sum(sums).agrees_with(self.checksum) { Ok(()) } else { Err(mismatch()) }
     }
 
     /// Reads the last chunk, which a file that was cut short loses first.
@@ -188,13 +214,17 @@ impl CopyRecord {
         reach: ReadFrom,
         out: &mut Vec<u8>,
     ) -> io::Result<Vec<Chunk>> {
-        let read_onto = |offset, bytes, out: &mut Vec<u8>| match reach {
-            ReadFrom::Cache => file.read_cached_onto(offset, bytes, out),
-            ReadFrom::Disk => file.read_onto(offset, bytes, out),
-        };
+        let ((table, offset), start) = (self.locate(file, &range, reach)?, out.len());
+        reach.read_onto(file, offset, checksum::stored_bytes(&table), out)?;
+        let places = origin(self.fragment) + range.start..origin(self.fragment) + range.end;
+        if checksum::matches(self.copy.block, places, &table, &out[start..]) { Ok(table) } else { Err(mismatch()) }
+    }
+
+    /// The table of some chunks of one part, and where in the file their bytes begin.
+    fn locate(&self, file: &dyn File, range: &Range<u32>, reach: ReadFrom) -> io::Result<(Vec<Chunk>, u64)> {
         let (part_offset, part_start) = (range.start - range.start % PART_BYTES, self.place.part_start(range.start));
         let mut entries = Vec::new();
-        read_onto(part_start, table_bytes(range.end - part_offset), &mut entries)?;
+        reach.read_onto(file, part_start, table_bytes(range.end - part_offset), &mut entries)?;
         let decode = |&entry| {
             let entry = u64::from_le_bytes(entry);
             Chunk { stored_bytes: entry as u32, sum: (entry >> 32) as u32 }
@@ -207,10 +237,7 @@ impl CopyRecord {
         let table = before.split_off(((range.start - part_offset) / CHUNK_BYTES) as usize);
 
         let part_bytes = PART_BYTES.min(self.place.size.bytes - part_offset);
-        let (skipped, start) = (table_bytes(part_bytes) + checksum::stored_bytes(&before), out.len());
-        read_onto(part_start + skipped as u64, checksum::stored_bytes(&table), out)?;
-        let places = origin(self.fragment) + range.start..origin(self.fragment) + range.end;
-        if checksum::matches(self.copy.block, places, &table, &out[start..]) { Ok(table) } else { Err(mismatch()) }
+        Ok((table, part_start + (table_bytes(part_bytes) + checksum::stored_bytes(&before)) as u64))
     }
 }
 

@@ -15,11 +15,13 @@
 //! An unfinished copy that is to outlive a restart has a slot of version 4, which says only whose it is and where. That
 //! lies just before the slot that the copy will have, so that a crash while the copy is being finished leaves one of them.
 //!
+//! If the block's sum is keyed, those versions are 5 and 6 in place of 3 and 4.
+//!
 //! A fragment's slot has version 256 plus its number. Its checksum is its own, and `bytes` is its block's size.
 
 use std::io;
 
-use pactfs_types::checksum::BlockSum;
+use pactfs_types::checksum::{BlockSum, SumKind};
 use pactfs_types::coding::Fragment;
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId};
 
@@ -35,6 +37,9 @@ pub const MARK: u8 = 0xff;
 const VERSION: u16 = 3;
 /// Since format 3.
 const UNFINISHED_VERSION: u16 = 4;
+/// Since format 8.
+const KEYED_VERSION: u16 = 5;
+const KEYED_UNFINISHED_VERSION: u16 = 6;
 /// Since format 4.
 const FIRST_FRAGMENT_VERSION: u16 = 0x100;
 const CRC_AT: usize = 40;
@@ -57,7 +62,8 @@ pub fn mark_offset(place: &Allocation) -> u64 {
 
 /// An unmarked slot.
 pub fn encode(record: &CopyRecord) -> [u8; SLOT_BYTES] {
-    let version = record.fragment.map_or(VERSION, |fragment| FIRST_FRAGMENT_VERSION + u16::from(fragment.number));
+    let version = if record.checksum.kind() == SumKind::Keyed { KEYED_VERSION } else { VERSION };
+    let version = record.fragment.map_or(version, |fragment| FIRST_FRAGMENT_VERSION + u16::from(fragment.number));
     encode_as(version, record.place.slot, record)
 }
 
@@ -67,7 +73,8 @@ pub fn unfinished_offset(place: &Allocation) -> u64 {
 }
 
 pub fn encode_unfinished(record: &CopyRecord) -> [u8; SLOT_BYTES] {
-    encode_as(UNFINISHED_VERSION, record.place.slot - 1, record)
+    let version = if record.checksum.kind() == SumKind::Keyed { KEYED_UNFINISHED_VERSION } else { UNFINISHED_VERSION };
+    encode_as(version, record.place.slot - 1, record)
 }
 
 fn encode_as(version: u16, number: u32, record: &CopyRecord) -> [u8; SLOT_BYTES] {
@@ -93,14 +100,16 @@ pub fn decode(segment: u32, number: u32, slot: &[u8; SLOT_BYTES]) -> io::Result<
         return Ok(None);
     }
     let (version, pages) = (word(36) as u16, (word(36) >> 16) as u16);
-    let is_unfinished = version == UNFINISHED_VERSION;
+    let is_unfinished = matches!(version, UNFINISHED_VERSION | KEYED_UNFINISHED_VERSION);
+    let kind =
+        if matches!(version, KEYED_VERSION | KEYED_UNFINISHED_VERSION) { SumKind::Keyed } else { SumKind::Plain };
     let fragment_number = version.checked_sub(FIRST_FRAGMENT_VERSION).and_then(|number| number.try_into().ok());
     let fragment = fragment_number.map(|number| Fragment { number, block_bytes: word(28) }).filter(|it| it.is_valid());
-    if version != VERSION && !is_unfinished && fragment.is_none() {
+    if !matches!(version, VERSION | KEYED_VERSION) && !is_unfinished && fragment.is_none() {
         let why = format!("segment {segment} has format {version}, not {VERSION}; run the pactfs that wrote it");
         return Err(io::Error::other(why));
     }
-    let checksum = BlockSum(*slot[CHECKSUM_AT..MARK_AT].first_chunk().expect("a slot has room for it"));
+    let checksum = BlockSum(*slot[CHECKSUM_AT..MARK_AT].first_chunk().expect("a slot has room for it"), kind);
     if word(24) != crc32fast::hash(&checksum.0) {
         return Ok(None);
     }

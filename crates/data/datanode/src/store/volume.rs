@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::index::CopyIndex;
 use super::record::CopyRecord;
 use super::segments::Segments;
+use super::tags::TagKey;
 use crate::config::Tunables;
 
 pub struct Volume {
@@ -19,6 +20,7 @@ pub struct Volume {
     /// Never held while waiting for the disk.
     pub index: Mutex<CopyIndex>,
     pub uploads_max: usize,
+    pub tag_key: TagKey,
     disk: Arc<dyn Disk>,
     capacity_bytes: u64,
     reserved_bytes: u64,
@@ -32,6 +34,7 @@ impl Volume {
         host: Host,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
+        tag_key: TagKey,
         tunables: &Tunables,
     ) -> io::Result<(Self, Vec<CopyRecord>)> {
         let mut index = CopyIndex::default();
@@ -54,6 +57,7 @@ impl Volume {
             segments,
             index: Mutex::new(index),
             uploads_max: tunables.uploads_max,
+            tag_key,
             disk,
             capacity_bytes: capacity_bytes.unwrap_or(u64::MAX),
             reserved_bytes: tunables.reserved_bytes,

@@ -207,6 +207,7 @@ impl Node {
             bearer: Bearer::of(&alice()),
             validity,
             mark: None,
+            allows_keyed_sum: true,
         };
         MASTER_KEY.for_tickets().sign(ticket)
     }
@@ -246,6 +247,7 @@ impl Node {
             reads_on: false,
             relay: None,
             excerpt: None,
+            may_be_unchecked: true,
         }]);
         let (Response::Ranges { tables: mut results, .. }, body) = self.call(request, Bytes::new()).await? else {
             panic!("no ranges")
@@ -268,5 +270,6 @@ pub fn put_request(block: &Block, number: usize, ticket: Signed<WriteTicket>) ->
         block_sum: block.whole().checksum.unwrap(),
         offset: number as u32 * datanode::PART_BYTES,
         chunks: block.stored(number).table().to_vec(),
+        bypasses_cache: number % 2 == 1,
     }
 }

@@ -172,8 +172,8 @@ async fn a_power_cut_while_a_corrupt_copy_is_replaced_leaves_it_or_the_good_one(
         assert_eq!(store.verify(old).await, Err(Refusal::Corrupt));
         let now = disk.state().steps;
         disk.state().cut_power_at = Some(now + step);
-        assert_eq!(store.put(block.part(0).replacing_rot()).await, Ok(None));
-        let new = store.put(block.part(1).replacing_rot()).await.unwrap().unwrap().copy;
+        assert_eq!(store.put(block.part(0).copied()).await, Ok(None));
+        let new = store.put(block.part(1).copied()).await.unwrap().unwrap().copy;
         let was_promised = disk.state().wreck.is_none();
         eventually("the old copy is deleted", || disk.list("segments").unwrap().len() == 1).await;
         assert_eq!(store.load(&block).await, Ok(()));

@@ -44,13 +44,13 @@ fn source(block: &Block, fetcher: &Node, addrs: &[&str]) -> Source {
     }
 }
 
-fn repair(block: &Block, fetcher: &Node, addrs: &[&str]) -> Fetch {
+pub fn repair(block: &Block, fetcher: &Node, addrs: &[&str]) -> Fetch {
     let ranges = vec![SourceRange { source: 0, offset: 0, bytes: block.data.len() as u32, zeros_after: 0 }];
     Fetch { block: block.id, checksum: block.whole().checksum, sources: vec![source(block, fetcher, addrs)], ranges }
 }
 
 /// Orders a fetch, and says whether it succeeded.
-async fn run_fetch(node: &Node, fetch: Fetch) -> bool {
+pub async fn run_fetch(node: &Node, fetch: Fetch) -> bool {
     let block = fetch.block;
     node.answer(|_| Orders { fetch: vec![fetch], ..orders() }).await;
     let ended = |news: &News| news.unfetched == [block] || news.stored.iter().any(|stored| stored.copy.block == block);

@@ -25,7 +25,9 @@ fn open(disk: &TestDisk) -> TestStore {
 /// A disk with a summary of all its segments but the last.
 async fn summarized(copies: u64) -> (TestDisk, Vec<(Block, CopyId)>) {
     let (disk, mut saved) = (TestDisk::default(), Vec::new());
-    let store = BlockStore::open(Host::current(), Arc::new(disk.clone()), None, tunables()).unwrap();
+    let store =
+        BlockStore::open(Host::current(), Arc::new(disk.clone()), None, &pactfs_types::ticket::Key([0; _]), tunables())
+            .unwrap();
     for block in (0..copies).map(|seq| Block::new(seq, 9000)) {
         let copy = store.put(block.part(0)).await.unwrap().unwrap().copy;
         saved.push((block, copy));
@@ -38,7 +40,14 @@ async fn summarized(copies: u64) -> (TestDisk, Vec<(Block, CopyId)>) {
 async fn a_start_costs_the_same_reads_and_fsyncs_however_many_segments_there_are() {
     for copies in [10, 400] {
         let disk = summarized(copies).await.0.state().after_kill();
-        let store = BlockStore::open(Host::current(), Arc::new(disk.clone()), None, tunables()).unwrap();
+        let store = BlockStore::open(
+            Host::current(),
+            Arc::new(disk.clone()),
+            None,
+            &pactfs_types::ticket::Key([0; _]),
+            tunables(),
+        )
+        .unwrap();
         let state = disk.state();
         assert_eq!((store.copies(None).count() as u64, state.reads, state.syncs), (copies, 2, 2));
     }

@@ -28,7 +28,15 @@ async fn store(holder: &Node, block: &Block) -> RoutedBlock {
 fn asking(block: &Block, range: Range<u32>, readable: Range<u32>) -> BlockRange {
     let ticket = ReadTicket { ranges: vec![readable], ..read_ticket(block, &alice(), NOW).claim };
     let permit = ReadPermit::Reader(vec![MASTER_KEY.for_tickets().sign(ticket)]);
-    BlockRange { permit, offset: range.start, bytes: range.len() as u32, reads_on: false, relay: None, excerpt: None }
+    BlockRange {
+        permit,
+        offset: range.start,
+        bytes: range.len() as u32,
+        reads_on: false,
+        relay: None,
+        excerpt: None,
+        may_be_unchecked: true,
+    }
 }
 
 async fn read(relay: &Node, block: &RoutedBlock, asked: BlockRange) -> Result<Bytes, Refusal> {

@@ -7,12 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use pactfs_compression::StoredChunks;
 use pactfs_datanode::Tunables;
-use pactfs_datanode::store::{BlockPart, BlockStore, WholeBlock};
+use pactfs_datanode::store::{BlockPart, BlockStore, TagKey, WholeBlock};
 use pactfs_host::{Disk, Host, Task};
 use pactfs_types::datanode::{PART_BYTES, Refusal};
 use pactfs_types::{BlockId, CopyId, SessionId, TxnId, checksum};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+
+use crate::cluster::MASTER_KEY;
 
 pub const MIB: usize = 1 << 20;
 pub const CHUNK: usize = checksum::CHUNK_BYTES as usize;
@@ -21,6 +23,7 @@ pub const CHUNK: usize = checksum::CHUNK_BYTES as usize;
 pub struct Block {
     pub id: BlockId,
     pub data: Bytes,
+    pub kind: checksum::SumKind,
 }
 
 impl Block {
@@ -28,7 +31,9 @@ impl Block {
     pub fn new(seq: u64, bytes: usize) -> Self {
         let mut data = vec![0; bytes];
         SmallRng::seed_from_u64(seq).fill_bytes(&mut data);
-        Self { id: BlockId { txn: TxnId { session: SessionId(7), seq }, index: 0 }, data: data.into() }
+        // So that every test of several blocks meets both kinds.
+        let kind = if seq % 2 == 1 { checksum::SumKind::Keyed } else { checksum::SumKind::Plain };
+        Self { id: BlockId { txn: TxnId { session: SessionId(7), seq }, index: 0 }, data: data.into(), kind }
     }
 
     /// As [`Block::new`], but two chunks in three compress.
@@ -40,15 +45,18 @@ impl Block {
 
     /// Other bytes under the same id.
     pub fn impostor(&self, bytes: usize) -> Self {
-        Self { id: self.id, ..Self::new(u64::MAX, bytes) }
+        Self { id: self.id, kind: self.kind, ..Self::new(u64::MAX, bytes) }
     }
 
     pub fn whole(&self) -> WholeBlock {
-        let sums = (0..self.data.len().div_ceil(MIB)).map(|number| self.stored(number).part_sum());
+        let key = TagKey::new(&MASTER_KEY.for_tickets());
+        let sum =
+            |part: StoredChunks| key.tag_part(self.kind, part.part_sum(self.kind), self.id, part.table(), part.body());
+        let sums = Vec::from_iter(self.parts().map(|number| sum(self.stored(number))));
         WholeBlock {
             block: self.id,
             bytes: self.data.len() as u32,
-            checksum: Some(checksum::BlockSum::of(sums)),
+            checksum: Some(key.block_sum(self.kind, self.id, self.data.len() as u32, &sums)),
             fragment: None,
         }
     }
@@ -94,8 +102,14 @@ impl TestStore {
     }
 
     pub fn open_with(host: Host, disk: impl Disk, capacity_bytes: Option<u64>, tunables: Tunables) -> Self {
-        let store = BlockStore::open(host.clone(), Arc::new(disk), capacity_bytes, tunables).unwrap();
+        let store = BlockStore::open(host.clone(), Arc::new(disk), capacity_bytes, &MASTER_KEY.for_tickets(), tunables)
+            .unwrap();
         Self { _tidying: host.spawn(store.clone().tidy()), store }
+    }
+
+    pub fn open_with_key(disk: impl Disk, key: &pactfs_types::ticket::Key) -> Self {
+        let store = BlockStore::open(Host::current(), Arc::new(disk), None, key, Tunables::default()).unwrap();
+        Self { _tidying: Host::current().spawn(store.clone().tidy()), store }
     }
 
     pub async fn save(&self, block: &Block) -> Result<CopyId, Refusal> {

@@ -66,8 +66,15 @@ async fn a_map_shows_only_the_clean_pages_of_its_own_base() {
     node.put(&block).await.unwrap();
     let get = async |proof, ticket, bytes| {
         let permit = ReadPermit::Mapped(Box::new((proof, ticket)));
-        let request =
-            Request::Get(vec![BlockRange { permit, offset: 0, bytes, reads_on: false, relay: None, excerpt: None }]);
+        let request = Request::Get(vec![BlockRange {
+            permit,
+            offset: 0,
+            bytes,
+            reads_on: false,
+            relay: None,
+            excerpt: None,
+            may_be_unchecked: true,
+        }]);
         let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
         Ok(StoredChunks::verified(block.id, 0..bytes, tables.remove(0)?, body).unwrap().decompress().unwrap())
     };
@@ -111,8 +118,15 @@ async fn an_excerpt_has_only_the_bytes_that_were_asked_for_and_of_those_only_wha
     let permit = ReadPermit::Reader(vec![MASTER_KEY.for_tickets().sign(ticket)]);
     let get = async |offset, bytes, excerpt: std::ops::Range<u32>| {
         let (permit, asked) = (permit.clone(), Some(excerpt.clone()));
-        let request =
-            Request::Get(vec![BlockRange { permit, offset, bytes, reads_on: false, relay: None, excerpt: asked }]);
+        let request = Request::Get(vec![BlockRange {
+            permit,
+            offset,
+            bytes,
+            reads_on: false,
+            relay: None,
+            may_be_unchecked: true,
+            excerpt: asked,
+        }]);
         let (Response::Ranges { mut tables, .. }, body) = node.call(request, Bytes::new()).await? else { panic!() };
         Ok(StoredChunks::verified(block.id, excerpt, tables.remove(0)?, body).unwrap().body().to_vec())
     };
@@ -255,7 +269,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
     let puts = [
         Put { block_bytes: 0, ..good.clone() },
         Put { block_bytes: u32::MAX, ..good.clone() },
-        Put { block_sum: BlockSum(good.block_sum.0.map(|byte| !byte)), ..good.clone() },
+        Put { block_sum: BlockSum(good.block_sum.0.map(|byte| !byte), good.block_sum.kind()), ..good.clone() },
         Put { offset: u32::MAX, ..good.clone() },
         Put { chunks: Vec::new(), ..good.clone() },
         Put { chunks: good.chunks.iter().map(|&chunk| Chunk { sum: 1, ..chunk }).collect(), ..good.clone() },
@@ -275,6 +289,7 @@ async fn malformed_puts_and_gets_are_refused_and_store_nothing() {
         reads_on: true,
         relay: None,
         excerpt: None,
+        may_be_unchecked: true,
     };
     for ranges in [vec![range(0, u32::MAX); 2], vec![range(0, GET_BYTES_MAX + 1)], vec![range(0, 0); 5000]] {
         assert!(matches!(node.call(Request::Get(ranges), Bytes::new()).await, Err(Refusal::Invalid(_))));

@@ -12,7 +12,7 @@ use crate::support::{Block, MIB, TestStore, eventually};
 async fn put_early(store: &TestStore, block: &Block, number: usize) -> Result<(), Refusal> {
     let chunks = block.stored(number);
     let (offset, table, body) = (chunks.range().start, chunks.table().to_vec(), chunks.body().clone());
-    store.put(BlockPart::of_unfinished(block.id, BLOCK_BYTES_MAX, offset, table, body)?).await.map(drop)
+    store.put(BlockPart::of_unfinished(block.id, BLOCK_BYTES_MAX, block.kind, offset, table, body)?).await.map(drop)
 }
 
 fn is_other_content<T>(answer: Result<T, Refusal>) -> bool {

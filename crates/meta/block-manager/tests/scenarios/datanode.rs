@@ -10,7 +10,7 @@ use pactfs_types::{BlockId, CopyId, Incarnation};
 use tokio::sync::watch;
 
 pub const BLOCK_BYTES: u32 = 1 << 20;
-pub const CHECKSUM: BlockSum = BlockSum([77; _]);
+pub const CHECKSUM: BlockSum = BlockSum([77; _], pactfs_types::checksum::SumKind::Plain);
 /// A block has three chunks, and a set of them has a bit for each.
 pub const ALL_CHUNKS: u8 = 0b111;
 const DISK_BYTES: u64 = 1 << 30;

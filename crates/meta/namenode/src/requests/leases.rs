@@ -43,7 +43,7 @@ impl Coordinator {
             layout: self.config.layout,
             lease_ms,
             ticket: self.ticket_for_side_reads(peer),
-            may_stream: format >= Some(pactfs_types::Format(3)),
+            format: format.unwrap_or(pactfs_types::Format::FIRST),
         })
     }
 

@@ -94,12 +94,14 @@ impl Coordinator {
         }
         self.check_no_rollback()?;
         let (bearer, validity, mark) = (Bearer::of(peer), self.validity(), self.block_manager.history_mark());
+        let allows_keyed_sum = ReadView::newest(&self.store).format_in_force() >= Some(Format(8));
         let tickets = indexes.map(|index| {
             let datanodes = match is_large && index == first {
                 true => self.block_manager.place_large(copies, near, avoid)?,
                 false => self.block_manager.place(copies, near, avoid)?,
             };
-            Ok(self.ticket_key.sign(WriteTicket { block: BlockId { txn, index }, datanodes, bearer, validity, mark }))
+            let block = BlockId { txn, index };
+            Ok(self.ticket_key.sign(WriteTicket { block, datanodes, bearer, validity, mark, allows_keyed_sum }))
         });
         tickets.collect()
     }

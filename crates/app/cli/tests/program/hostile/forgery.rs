@@ -100,6 +100,7 @@ async fn a_read_ticket_serves_only_its_bearer_and_its_block() {
             reads_on: false,
             relay: None,
             excerpt: None,
+            may_be_unchecked: true,
         }]);
         let answer = eve.ask_datanode(secret.datanodes[0], &get, Bytes::new()).await;
         let Ok(datanode::Response::Ranges { tables: ranges, .. }) = answer else { panic!("{answer:?}") };
@@ -138,6 +139,7 @@ async fn a_decoded_range_shows_nothing_that_was_overwritten_or_cut_off() {
             reads_on: false,
             relay: None,
             excerpt: None,
+            may_be_unchecked: true,
         };
         // Parity and labels are summed as if they lay beyond the block's end.
         let ranges = [range(0, 2 * CHUNK)].into_iter().chain((2..32).map(|place| range(place * CHUNK, CHUNK)));
@@ -174,6 +176,7 @@ async fn a_read_ticket_shows_nothing_that_was_overwritten_or_cut_off() {
                 reads_on: false,
                 relay: None,
                 excerpt: None,
+                may_be_unchecked: true,
             };
             let channel = target.channel::<DatanodeProtocol>(&eve.network, &block.datanodes[0]);
             let answer = channel.call_with_body(&datanode::Request::Get(vec![range]), Bytes::new(), LONG).await;

@@ -187,8 +187,16 @@ impl Peer<'_> {
 
 fn put(ticket: &Signed<WriteTicket>, data: &[u8]) -> datanode::Request {
     let chunks = StoredChunks::uncompressed(ticket.claim.block, 0, data.to_vec().into()).table().to_vec();
-    let (block_bytes, block_sum) = (data.len() as u32, checksum::BlockSum::of([checksum::PartSum::of(&chunks, data)]));
-    datanode::Request::Put(Put { ticket: ticket.clone(), block_bytes, block_sum, offset: 0, chunks })
+    let kind = checksum::SumKind::Keyed;
+    let (block_bytes, block_sum) = (data.len() as u32, kind.block_sum([kind.part_sum(&chunks, data)]));
+    datanode::Request::Put(Put {
+        ticket: ticket.clone(),
+        block_bytes,
+        block_sum,
+        offset: 0,
+        chunks,
+        bypasses_cache: false,
+    })
 }
 
 fn path(text: &str) -> FsPath {

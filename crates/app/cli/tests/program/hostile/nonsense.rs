@@ -157,7 +157,8 @@ async fn a_datanode_takes_any_request_that_has_a_good_ticket() {
                 datanode::Request::PutFrom { .. } | datanode::Request::AskAddress | datanode::Request::GetPiece(_) => {}
                 datanode::Request::PutFragment(_)
                 | datanode::Request::GetFragment(_)
-                | datanode::Request::AskIntakeDelay
+                | datanode::Request::GetOfCopy { .. }
+                | datanode::Request::AskLinkSpeed
                 | datanode::Request::Witness(_) => {}
             }
             _ = datanode.call_with_body(&request, body, LONG).await.expect("it answers");
