@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::live::Live;
 use super::{Board, REVIEW_GAP};
-use crate::fleet::speed::{LAGGING_PACE_MIN, Lateness, Speed};
+use crate::fleet::speed::{LAGGING_PACE_MIN, Lateness};
 use crate::policy::stragglers::StragglerCandidate;
 
 /// An attempt says nothing of its worker if the cluster was held up for more than this part of its time.
@@ -46,7 +46,7 @@ impl Board {
                 }
             }
         }
-        Speed::review(self.fleet.workers.values_mut().map(|worker| &mut worker.speed), self.now.instant);
+        self.fleet.review_speeds(self.now.instant);
     }
 
     fn note_sample(&mut self, id: AttemptId, lateness: Lateness, time: Duration) {

@@ -80,7 +80,7 @@ impl Board {
         while let Some(id) = self.changed_jobs.pop() {
             if let Some(job) = self.jobs.get_mut(&id) {
                 job.note_time(self.now.instant);
-                self.shares.set_leading(id.into(), job.has_stage_to_follow());
+                self.shares.set_leading(id.into(), job.is_leading());
                 self.reconsider |= self.shares.set_want(id, self.want_of_job(id));
             }
         }
@@ -132,7 +132,9 @@ impl Board {
             eligibility.pace_max = LAGGING_PACE_MIN;
             self.bid_to_start(job, next, &eligibility).or_else(|| {
                 // A retry may have no choice of worker.
-                eligibility.pace_max = if matches!(next, Next::Fresh(_)) { job.pace_max() } else { f64::INFINITY };
+                let may_wait = matches!(next, Next::Fresh(_))
+                    && !self.fleet.is_out_of_patience(self.now.instant - job.last_ending.max(job.queue_filled()));
+                eligibility.pace_max = if may_wait { job.pace_max() } else { f64::INFINITY };
                 // A reduce's input may have been pushed to another worker.
                 eligibility.may_be_trial = job.job.spec.duplicates && next.stage() == Stage::Map;
                 self.bid_to_start(job, next, &eligibility).or_else(|| self.bid_to_reserve(job, next, &eligibility))

@@ -105,7 +105,11 @@ impl Board {
         let is_quick = |run: &PlacedRun| self.fleet.workers.get(&run.worker).is_some_and(|worker| !worker.lags());
         let of_line = self.scripts.placed.iter().filter(|(_, run)| run.line == line && run.has_room);
         let peers = of_line.filter(|&(&peer, run)| array_of(peer) == array_of(id) && is_quick(run));
-        slow_workers::pace_max(self.waiting_count(line.into()), peers.count() as u32)
+        let starts = Vec::from_iter(peers.map(|(_, run)| run.since));
+        match starts.iter().max() {
+            Some(&newest) if self.fleet.is_out_of_patience(self.now.instant - newest) => f64::INFINITY,
+            _ => slow_workers::pace_max(self.waiting_count(line.into()), starts.len() as u32),
+        }
     }
 
     /// Keeps `shares` in step with the lines. One lasts for as long as it has a script ready, or holds anything.

@@ -18,6 +18,7 @@ pub(crate) mod vacancies;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pactfs_host::Instant;
 use pactfs_job_api::job::{AttemptId, Job, JobId};
@@ -49,6 +50,8 @@ pub(crate) struct Fleet {
     patience: SilenceLimits,
     /// The silence of a worker that has not enrolled in this term.
     unheard: Liveness,
+    /// The longest [`Speed::patience`], at the last review.
+    patience_with_slow: Duration,
 }
 
 pub(crate) struct EnrolledWorker {
@@ -125,6 +128,16 @@ impl Fleet {
         let is_well =
             move |worker: &&EnrolledWorker| worker.health.sickness.is_none() && worker.health.rest.is_over(now);
         self.working().filter(is_well).filter(|worker| worker.has_place_for_commit() && !worker.is_crammed())
+    }
+
+    /// Whether tasks have waited too long for a quick worker. So tasks that wait for each other all start in the end.
+    pub fn is_out_of_patience(&self, waited: Duration) -> bool {
+        waited > self.patience_with_slow
+    }
+
+    pub fn review_speeds(&mut self, now: Instant) {
+        Speed::review(self.workers.values_mut().map(|worker| &mut worker.speed), now);
+        self.patience_with_slow = self.workers.values().map(|worker| worker.speed.patience()).max().unwrap_or_default();
     }
 
     pub fn working(&self) -> impl Iterator<Item = &EnrolledWorker> {

@@ -71,6 +71,15 @@ impl Speed {
         self.samples.back().is_none_or(|newest| is_stale(newest) || newest.lateness.whole < LAGGING_PACE_MIN)
     }
 
+    /// How long tasks may shun it while none of their peers ends. Its samples say little of tasks that are far longer than theirs.
+    pub fn patience(&self) -> Duration {
+        let patience = |it: &Sample| {
+            (it.life / TRIAL_SHARE)
+                .max(Duration::try_from_secs_f64(2.0 * it.lateness.usual_seconds).unwrap_or_default())
+        };
+        self.samples.iter().filter(|_| self.lags()).map(patience).max().unwrap_or_default()
+    }
+
     /// Takes what is known of an attempt after `time`. Unless it `is_new`, that only corrects its sample, if that is still kept.
     pub fn note(&mut self, attempt: AttemptId, is_new: bool, lateness: Lateness, time: Duration, now: Instant) {
         let life = time.saturating_mul(MEMORY_FACTOR).clamp(MEMORY_MIN, MEMORY_MAX).max(time.saturating_mul(2));

@@ -8,7 +8,7 @@
 //! so counts as 50 slots. Bob holds 30 cores and 30 GiB, which counts as 30. Bob is served next, though he has more
 //! cores.
 //!
-//! Among one user's jobs, one whose running stage holds up another *leads*, and has four times the weight. This is critical-path
+//! Among one user's jobs, one that shuffles or runs its setup *leads*, and has four times the weight. This is critical-path
 //! scheduling: its reduces then run beside the other jobs, and not alone after them.
 //!
 //! A queue or a user is also charged half of what it has held in recent hours, as a moving average. If Ann has long had

@@ -34,7 +34,7 @@ const EXPECTED_GAIN_SHARE: f64 = 0.25;
 const FORESIGHT_MAX: f64 = 4.0;
 /// Bytes show progress only in a stage whose tasks move this many.
 const PROGRESS_BYTES_MIN: f64 = 8e6;
-/// The last fifth of a stage gets backup tasks once this many of its tasks have finished.
+/// The last tenth of a stage gets backup tasks once this many of its tasks have finished, or the last fifth if they are far from done.
 const BACKUP_COMMITS_MIN: u32 = 10;
 /// That is after this many times the usual time, or sooner on a slow worker, but not before the least time.
 const BACKUP_FACTOR: f64 = 1.25;
@@ -188,7 +188,8 @@ impl StagePace {
         let by_progress = self.seconds_by_progress(attempt, slowdown).filter(|_| shows_progress);
         let remaining = by_progress.unwrap_or_default().max(usual * workers_pace) - seconds;
         let gains = remaining - usual > EXPECTED_GAIN_MIN.as_secs_f64().max(usual * EXPECTED_GAIN_SHARE);
-        let is_last = self.gets_backups() && tasks.saturating_sub(tasks_done) <= tasks.div_ceil(5);
+        let last_tasks = tasks.div_ceil(if remaining > usual * EXPECTED_GAIN_SHARE { 5 } else { 10 });
+        let is_last = self.gets_backups() && tasks.saturating_sub(tasks_done) <= last_tasks;
         let is_late = elapsed > BACKUP_MIN && seconds * workers_pace > usual * BACKUP_FACTOR;
         let is_after = |least: Duration, factor: f64| elapsed > least && seconds > expected * slowdown * factor;
         let is_stuck = match asleep_for {

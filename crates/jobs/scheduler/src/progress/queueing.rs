@@ -66,13 +66,9 @@ impl JobProgress {
         slow_workers::pace_max(self.waiting_count(), on_quick_workers)
     }
 
-    /// Whether the running stage holds up another.
-    pub fn has_stage_to_follow(&self) -> bool {
-        match self.phase {
-            JobPhase::Running(Stage::Setup) => true,
-            JobPhase::Running(Stage::Map) => self.job.spec.reduce.is_some(),
-            _ => false,
-        }
+    /// Whether it [leads](crate::policy::shares) its user's other jobs.
+    pub fn is_leading(&self) -> bool {
+        self.job.spec.reduce.is_some() || self.phase == JobPhase::Running(Stage::Setup)
     }
 
     /// How many waiting tasks `next` stands for.
@@ -130,6 +126,10 @@ impl JobProgress {
     /// Call it after any change, so that the queue knows when it was filled.
     pub fn note_time(&mut self, now: Instant) {
         self.queue.filled.get_or_insert(now);
+    }
+
+    pub fn queue_filled(&self) -> Instant {
+        self.queue.filled.unwrap_or_default()
     }
 
     /// For how long the task could have started.

@@ -500,7 +500,7 @@ fn the_last_attempts_of_a_large_stage_of_short_tasks_get_backups_as_soon_as_they
 }
 
 #[test]
-fn among_a_users_jobs_one_whose_maps_hold_up_reduces_has_four_times_the_weight() {
+fn among_a_users_jobs_one_that_shuffles_has_four_times_the_weight() {
     let mut scenario = Scenario::new(&[]);
     scenario.admit_stages(JobId(TERM, 0), "ann", "map.command = 'cat'\nreduce = { command = 'cat', tasks = 2 }");
     scenario.plan(JobId(TERM, 0), 100, &[]);

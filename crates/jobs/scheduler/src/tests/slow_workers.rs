@@ -123,6 +123,7 @@ pub(super) fn slow_down(board: &mut Board, now: Now, workers: &[&str], pace: f64
         let speed = &mut board.fleet.workers.get_mut(&worker.parse().unwrap()).unwrap().speed;
         speed.note(AttemptId(Term(0), nth), true, lateness, Duration::from_secs(30), now.instant);
     }
+    board.fleet.review_speeds(now.instant);
 }
 
 #[test]
@@ -158,4 +159,14 @@ fn a_slow_worker_is_home_to_fewer_reduces_or_none() {
         let there = homes.iter().filter(|home| &*home.name == "w3");
         assert_eq!(there.map(|home| home.reduces.len()).sum::<usize>(), homed_there);
     }
+}
+
+#[test]
+fn tasks_that_wait_for_each_other_all_start_in_the_end() {
+    let mut scenario = Scenario::new(&[1; 20]);
+    slow_down(&mut scenario.board, scenario.now, &["w0"], 3.0);
+    scenario.admit_stages(JOB, "ann", "duplicates = false\nmap.command = 'cat'");
+    scenario.plan(JOB, 20, &[]);
+    assert_eq!(scenario.pass(80_000, true).len(), 19);
+    assert_eq!(scenario.pass(20_000, true).len(), 1);
 }
