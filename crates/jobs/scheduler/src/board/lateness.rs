@@ -51,7 +51,11 @@ impl Board {
 
     fn note_sample(&mut self, id: AttemptId, lateness: Lateness, time: Duration) {
         let live = self.live.get_mut(&id).expect("live");
-        if (self.held_up - live.held_up_before) * HELD_UP_SHARE_MAX <= time {
+        let job = &self.jobs[&live.attempt.job];
+        let is_fair = lateness.unexplained <= 1.0
+            || live.is_sampled
+            || job.pace(live.attempt.task.stage).is_settled(job.live_attempts);
+        if is_fair && (self.held_up - live.held_up_before) * HELD_UP_SHARE_MAX <= time {
             let speed = &mut self.fleet.workers.get_mut(&live.worker).expect("a worker outlasts its attempts").speed;
             speed.note(id, !std::mem::replace(&mut live.is_sampled, true), lateness, time, self.now.instant);
         }

@@ -44,10 +44,11 @@ impl Board {
         let (needs, counted) = (job.job.spec.needs(Stage::Reduce), job.job.spec.counted(Stage::Reduce));
         let able = self.fleet.working().filter(|it| it.could_run(needs, counted) && it.health.sickness.is_none());
         let crew = Vec::from_iter(able.filter(|worker| job.crew.members.contains(&worker.name())));
-        let slots = |worker: &EnrolledWorker| f64::from(worker.capacity.cores / needs.cores);
-        let waves =
-            partitions.len() as f64 / crew.iter().filter(|it| !it.lags()).map(|it| slots(it)).sum::<f64>().max(1.0);
-        let weight = |worker: &EnrolledWorker| slots(worker) * slow_workers::share(worker.speed.pace(), waves);
+        let slots = |worker: &EnrolledWorker| worker.capacity.cores / needs.cores;
+        let quick_slots = crew.iter().filter(|it| !it.lags()).map(|it| slots(it)).sum();
+        let weight = |it: &EnrolledWorker| {
+            f64::from(slots(it)) * slow_workers::share(it.speed.pace(), partitions.len(), quick_slots)
+        };
         let homes = Vec::from_iter(crew.into_iter().map(|it| (it.name(), it.addr.clone(), weight(it))));
         job.pushing.plan = Some(Arc::new(pushing::plan(partitions, &homes, self.push_bytes_min)));
         self.send_push_plans();

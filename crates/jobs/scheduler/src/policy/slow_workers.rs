@@ -19,10 +19,12 @@ pub(crate) fn pace_max(waiting: u32, on_quick_workers: u32) -> f64 {
     1.0 + FIRST_SLOT_WAIT + f64::from(waiting) / f64::from(on_quick_workers)
 }
 
-/// The part of a quick worker's share of a stage that one of this pace ends in time, if quick slots need this many `waves` for it.
-pub(crate) fn share(pace: f64, waves: f64) -> f64 {
+/// The part of a quick worker's share of so many tasks that one of this pace will be given.
+pub(crate) fn share(pace: f64, tasks: usize, quick_slots: u32) -> f64 {
+    let waves = tasks as f64 / f64::from(quick_slots);
     match pace {
         ..LAGGING_PACE_MIN => 1.0,
+        _ if quick_slots < QUICK_ATTEMPTS_MIN => 1.0,
         _ if waves <= 1.0 => 0.0,
         _ => (((waves + FIRST_SLOT_WAIT) / pace).floor() / waves).min(1.0),
     }

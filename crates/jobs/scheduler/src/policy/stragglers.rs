@@ -202,6 +202,11 @@ impl StagePace {
         (is_stuck || (slots_to_spare && (gains || (is_last && is_late)))).then_some(remaining.max(seconds - usual))
     }
 
+    /// Whether its mean is a fair measure, beside this many attempts that run. The first to finish are the easiest.
+    pub fn is_settled(&self, live_attempts: u32) -> bool {
+        self.commits >= live_attempts
+    }
+
     /// The most attempts at one task at once. Until a peer has finished, a duplicate that is slow too proves nothing.
     pub fn attempts_max(&self) -> usize {
         if self.commits > 0 { 3 } else { 2 }
