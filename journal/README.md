@@ -91,6 +91,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [member-reads](member-reads.md) | How can every name-replica answer a query, and still be strictly serializable? |
 | [file-maps](file-maps.md) | How do a patch task's reads need no namenode, and show nothing that was overwritten? |
 | [a-patch-tasks-wire](a-patch-tasks-wire.md) | Why did a short read take 17 ms on 500 nodes, and what did the coordinator send so much of? |
+| [clones-through-compaction](clones-through-compaction.md) | How are a file and its clones compacted, and still stored once? |
 | [hot-files](hot-files.md) | What does a task that patches a file, or scatters small ones, wait for, and which round trips can go? |
 | [jobs-exactly-once](jobs-exactly-once.md) | How does a job happen once, whoever dies? |
 | [scheduling](scheduling.md) | How are slots kept busy with short tasks, and stragglers found? |

@@ -22,6 +22,7 @@ use crate::placement::{PlacementRequest, breadth_floor, breadth_of};
 use crate::registry::{DatanodeTable, Registry};
 use crate::rollback::RollbackGuard;
 use crate::transactions::Transactions;
+use crate::twins::Twins;
 use crate::watches::Watches;
 use crate::{placement, receipts};
 
@@ -45,6 +46,7 @@ pub struct Compactor {
     pub planner: Arc<CodingPlanner>,
     pub watches: Arc<Watches>,
     pub rollbacks: Arc<RollbackGuard>,
+    pub twins: Arc<Twins>,
 }
 
 impl Compactor {
@@ -58,6 +60,9 @@ impl Compactor {
             host.sleep(gap).await;
             let is_busy = self.context.coordinator.sequencing_time() - sequenced > gap.mul_f64(BUSY_SHARE);
             let began = host.now();
+            if self.context.view().fragmented_files(None).next().is_none() && !self.has_patched_files() {
+                self.twins.forget_all();
+            }
             if (is_impatient || !is_busy) && !self.rollbacks.may_rows_be_old() {
                 self.compact_queued(if is_impatient { Position::NEWEST } else { before_the_gap }, is_impatient).await;
             }
@@ -106,6 +111,11 @@ impl Compactor {
                 let plan = self.context.host.blocking(plan).await;
                 next = plan.next;
                 all_rewritten &= !plan.has_young_holes;
+                // The file that it shares them with may be about to be folded, which gives them twins.
+                if plan.run.as_ref().is_some_and(ExtentRun::is_shared) && !is_impatient && self.has_patched_files() {
+                    (next, all_rewritten) = (None, false);
+                    continue;
+                }
                 rewrites.extend(plan.run.map(|run| self.compact_run(run, runs)));
             } else {
                 all_rewritten &= rewrites.next().await == Some(true);
@@ -116,10 +126,30 @@ impl Compactor {
         }
     }
 
+    fn has_patched_files(&self) -> bool {
+        self.context.view().patched_files(None).next().is_some()
+    }
+
+    /// Returns whether nothing of it is left to do.
     async fn compact_run(self: &Arc<Self>, run: ExtentRun, runs: &Semaphore) -> bool {
         let _under_way = runs.acquire().await;
+        let _claim = loop {
+            match self.twins.claim(&run) {
+                Some(claim) => break claim,
+                None => self.context.tick().await,
+            }
+        };
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
         let oldest_snapshot = self.context.coordinator.oldest_snapshot();
+        let twins = self.twins.of(&run);
+        if twins.iter().any(Option::is_some) {
+            let run = run.clone();
+            match self.context.sequence(self, move |_, draft| draft.relink(&run, &twins, oldest_snapshot)).await {
+                Ok(false) => {}
+                // The next round looks at what had no twin.
+                Ok(true) | Err(_) => return false,
+            }
+        }
         self.rewrite(run, None, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
     }
 
@@ -139,13 +169,16 @@ impl Compactor {
             let receipts = this.transactions.gathered(txn);
             let block = receipts::judge(&this.registry.read(), &this.bad_copies, &receipts);
             let block = block.filter(|new| this.keeps_spread(draft.view(), &run, new.copies.iter().map(|copy| copy.0)));
-            block.is_some_and(|block| swap(draft, &run, txn, &block))
+            (block.is_some_and(|block| swap(draft, &run, txn, &block)), run)
         });
-        let swapped = swap.await;
+        let swapped = swap.await.ok().and_then(|(is_swapped, run)| is_swapped.then_some(run));
+        if let Some(run) = swapped.as_ref().filter(|run| run.is_shared()) {
+            self.twins.note(run, BlockId { txn, index: 0 });
+        }
         // Verdicts read the end inside the sequencer, so one that sees it comes after the swap, if there ever is one.
         self.transactions.end_gathering(txn);
         self.watches.end(txn);
-        swapped.unwrap_or(false)
+        swapped.is_some()
     }
 
     /// Whether `holders` are as many, and as far apart, as those of each fragment. A commit settles for the datanodes that

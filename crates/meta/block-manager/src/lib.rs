@@ -80,6 +80,7 @@ mod sweep;
 mod takeovers;
 mod topology;
 mod transactions;
+mod twins;
 mod uncommitted;
 mod unreadable;
 mod verdicts;
@@ -223,8 +224,9 @@ impl BlockManager {
         let surveyor = part!(Surveyor: context, registry, bad_copies, copier, open_blocks, forgetter, narrow, streams, keepers, awaited_work);
         let admin = part!(Admin: context, registry, planner, open_blocks, rollbacks, checker, surveyor, forgetter, maintainer, rebalancer);
 
+        let twins = Arc::<twins::Twins>::default();
         let compactor =
-            part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks);
+            part!(Compactor: planner, context, registry, bad_copies, transactions, copier, watches, rollbacks, twins);
 
         let host = &context.host;
         let _passes = [

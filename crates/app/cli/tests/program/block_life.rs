@@ -208,3 +208,26 @@ fn a_sparse_file_of_many_patches_is_compacted_until_it_can_be_copied() {
     eventually("the file can be copied", || cluster.try_sh("sleep 0.5; pactfs cp /depth /copy").code == Some(0));
     assert!(cluster.cat("/copy") == expected);
 }
+
+#[test]
+fn clones_of_a_file_in_tiny_pieces_still_share_their_bytes_after_compaction() {
+    const BYTES: usize = 256 << 10;
+    let (cluster, mut bytes) = (Cluster::new(), crate::support::random_bytes(BYTES));
+    cluster.put("/f", &bytes);
+    let mut batch = cluster.batch();
+    batch.ok(serde_json::json!({"op": "begin", "txn": "t"}));
+    for (nth, offset) in (64..BYTES).step_by(256).enumerate() {
+        bytes[offset..offset + 64].fill(nth as u8);
+        let data = crate::support::base64([nth as u8; 64]);
+        batch.ok(serde_json::json!({"op": "write", "txn": "t", "path": "/f", "offset": offset, "data": data}));
+    }
+    for clone in ["/a", "/b", "/c"] {
+        batch.ok(serde_json::json!({"op": "clone", "txn": "t", "from": "/f", "to": clone}));
+    }
+    batch.ok(serde_json::json!({"op": "remove", "txn": "t", "path": "/f"}));
+    batch.ok(serde_json::json!({"op": "commit", "txn": "t"}));
+    batch.finish();
+    // The pieces take a quarter more than one file does, and three files of their own would take three times as much.
+    eventually("one copy is left", || cluster.json("df")["live_bytes"].as_u64() <= Some(BYTES as u64 * 11 / 10));
+    assert!(["/a", "/b", "/c"].into_iter().all(|clone| cluster.cat(clone) == bytes));
+}

@@ -5,7 +5,8 @@
 //! happens only if every extent is still as planned, so it cannot undo a write; and the new extents keep the logical
 //! versions of the old, so it cannot make a reader conflict.
 //!
-//! Rewriting bytes that a clone shares would store them twice, so that is done only where the rows cost about as much.
+//! Rewriting bytes that a clone shares would store them twice, so that is done only where the rows cost about as much. The
+//! clone is then [relinked](Draft::relink) to the new block, and so they are stored once again.
 //!
 //! A file that is to be coded also has its *short* blocks joined, which are those that are too small to code. A mount leaves such
 //! blocks when a file is written slowly, or beside many others.
@@ -17,12 +18,14 @@
 //! the row of the extent after it: a punch rewrites that row, and after a truncation the extent is new. So the zeros join
 //! that extent, with the position of its row as their version. They do so only once every open transaction can see that row.
 
+use std::collections::BTreeMap;
 use std::iter;
 
 use pactfs_types::coding::Coding;
 use pactfs_types::config::{BLOCK_BYTES_MIN, COPIES_MIN};
 use pactfs_types::{BlockId, InodeId, Position, TxnId};
 
+use crate::rows::eras::Shape;
 use crate::rows::extents::{ExtentRow, FileExtent, StoredExtent};
 use crate::rows::key::{Key, Table};
 use crate::rows::view::ReadView;
@@ -89,7 +92,7 @@ pub struct ExtentRun {
     pieces: u32,
     /// The most that any of its sparse blocks wastes, and how many of its bytes lie in blocks that are shared.
     wasted_bytes: u64,
-    shared_bytes: u64,
+    pub(crate) shared_bytes: u64,
     /// How many of its bytes lie in short blocks.
     short_bytes: u32,
 }
@@ -110,6 +113,11 @@ impl ExtentRun {
 
     pub fn bytes(&self) -> u32 {
         self.bytes
+    }
+
+    /// Whether a clone uses some of the same blocks.
+    pub fn is_shared(&self) -> bool {
+        self.shared_bytes > 0
     }
 
     pub fn copies_wanted(&self) -> u8 {
@@ -210,6 +218,12 @@ impl<'a> ReadView<'a> {
         CompactionPlan { run: Some(run).filter(|run| run.is_worth_rewriting(block_bytes)), next, has_young_holes }
     }
 
+    fn still_as_planned(self, run: &ExtentRun) -> Option<(Shape, Vec<StoredExtent>)> {
+        // Zeros could otherwise fill a hole that a fold has cut off, and passed.
+        let shape = self.shape(run.file).filter(|shape| shape.log.is_none_or(|log| log.fold.is_none()));
+        shape.zip(self.unchanged_extents(run))
+    }
+
     /// A run's extents, if they are as planned and the holes that it fills are still there. One scan finds them all. It gives
     /// up if the other holes have gained more extents than a run may have.
     fn unchanged_extents(self, run: &ExtentRun) -> Option<Vec<StoredExtent>> {
@@ -251,9 +265,7 @@ impl Draft {
     /// `oldest_snapshot` of any that may still commit. A later one can cause a needless conflict, and nothing worse.
     pub fn compact(&mut self, run: &ExtentRun, txn: TxnId, block: &NewBlock, oldest_snapshot: Position) -> bool {
         let (file, id) = (run.file, BlockId { txn, index: block.index });
-        // Zeros could otherwise fill a hole that the fold has cut off, and passed.
-        let shape = self.view().shape(file).filter(|shape| shape.log.is_none_or(|log| log.fold.is_none()));
-        let Some((shape, old)) = shape.zip(self.view().unchanged_extents(run)) else { return false };
+        let Some((shape, old)) = self.view().still_as_planned(run) else { return false };
         if block.bytes != run.bytes || block.copies.len() < COPIES_MIN.into() || self.view().block(id).is_some() {
             return false;
         }
@@ -267,18 +279,43 @@ impl Draft {
             let extent = FileExtent { offset, bytes: zeros + row.extent.bytes, block: id, block_offset };
             let row = ExtentRow { extent, version: if zeros > 0 { written } else { row.version }, ..row };
             block_offset += row.extent.bytes;
-            let class = |row: &ExtentRow| (row.copies, row.coding, row.version.max(oldest_snapshot));
-            if let Some(last) = new.last_mut()
-                && class(last) == class(&row)
-                && last.extent.absorb(&row.extent)
-            {
-                last.version = last.version.max(row.version);
-            } else {
-                new.push(row);
-            }
+            push_joined(&mut new, row, oldest_snapshot);
         }
         let mut references = References::default();
         references.admit(id, block);
+        self.swap_extents(file, shape, old, new, references);
+        true
+    }
+
+    /// Points extents of a run at other blocks that hold the same bytes, and so moves none. `twins` gives such a block for each
+    /// extent, if there is one, with the offset in it. Returns false, having written nothing, if none of those will do.
+    pub fn relink(&mut self, run: &ExtentRun, twins: &[Option<(BlockId, u32)>], oldest_snapshot: Position) -> bool {
+        let Some((shape, stored)) = self.view().still_as_planned(run) else { return false };
+        let (mut old, mut new, mut blocks) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (stored, (block, block_offset)) in stored.into_iter().zip(twins).filter_map(|(it, twin)| Some((it, (*twin)?))) {
+            // It may have been freed since, and must be kept as safely as this file asks.
+            let found = blocks.entry(block).or_insert_with(|| self.view().block(block));
+            if found.as_ref().is_some_and(|it| it.live_references() > 0 && !it.is_short() && it.wanted >= stored.row.copies) {
+                let extent = FileExtent { block, block_offset, ..stored.row.extent };
+                push_joined(&mut new, ExtentRow { extent, ..stored.row }, oldest_snapshot);
+                old.push(stored);
+            }
+        }
+        let has_any = !old.is_empty();
+        if has_any {
+            self.swap_extents(run.file, shape, old, new, References::default());
+        }
+        has_any
+    }
+
+    fn swap_extents(
+        &mut self,
+        file: InodeId,
+        shape: Shape,
+        old: Vec<StoredExtent>,
+        new: Vec<ExtentRow>,
+        mut references: References,
+    ) {
         old.into_iter().for_each(|stored| self.remove_extent(file, &shape, stored, &mut references));
         new.into_iter().for_each(|row| self.add_extent(file, &shape, row, &mut references));
         self.note_new_base(file, &shape, shape.clone());
@@ -286,6 +323,18 @@ impl Draft {
         for file in self.settle(references) {
             self.queue_fragmented(file);
         }
-        true
+    }
+}
+
+/// Adds `row`, as part of the last if their bytes follow each other and no open transaction can tell their versions apart.
+fn push_joined(rows: &mut Vec<ExtentRow>, row: ExtentRow, oldest_snapshot: Position) {
+    let class = |row: &ExtentRow| (row.copies, row.coding, row.version.max(oldest_snapshot));
+    if let Some(last) = rows.last_mut()
+        && class(last) == class(&row)
+        && last.extent.absorb(&row.extent)
+    {
+        last.version = last.version.max(row.version);
+    } else {
+        rows.push(row);
     }
 }

@@ -212,6 +212,7 @@ impl<'a> ReadView<'a> {
                 break;
             }
             step.swept_to = end;
+            run.shared_bytes += shared_bytes;
             for (zeros, extent) in pieces {
                 let (offset, bytes) = (extent.offset - u64::from(zeros), zeros + extent.bytes);
                 let stored = FileExtent { offset, bytes, block: BlockId::default(), block_offset: run.bytes() };
