@@ -37,6 +37,21 @@ These follow from the code and from that run's counters. None was measured on ma
 | Reads over UDP | They need their own encryption and congestion control. |
 | Bitmaps as deltas | A tenth of the pages change between two tasks of a worker, so the delta is as large as the bitmap. |
 
+## Admission took a slow network for overload
+
+With a round trip of 40 ms, `bench night` showed that requests spent most of their time waiting for admission. A permit is held while the members are asked, so a slow network drove both limits to their least, 64 reads and 256 commits.
+Reads were allowed four round trips, but that estimate began at zero and rose by 5 ms a second, which is longer than a night takes. Commits were allowed none. At full size an echo to the busy coordinator [took 19 ms](full-size.md).
+
+Both targets now allow four round trips. Those are timed when a reign begins and whenever requests queue, and the shorter of the last two counts.
+`bench overload meta --scale 0.03` on one busy machine, alternately, at its step of 1,984 callers:
+
+| round trip | creates a second, before | after |
+|---|---|---|
+| 15 ms | 17,795, 36,905 | 30,527, 35,145 |
+| 25 ms | 7,456, 10,120, 7,141 | 26,236, 22,890, 32,967 |
+
+At 25 ms analysts' p99 was 112 to 116 ms before, and 104 to 131 after. Whether this was the large night's 228 ms is not known; `admission_wait_s` will tell.
+
 ## A failover
 
 Datanodes and workers all dialed the new coordinator at once. At full size that is 1,000 handshakes on its three vital threads, before it can place a block or locate a read. Now they are connected already, and so are the namenodes.

@@ -156,8 +156,9 @@ impl Coordinator {
         });
         let mut tasks = coordinator.start_upkeep();
         tasks.push(batcher);
-        tasks.push(coordinator.read_admission.start_timing_round_trips(coordinator.leadership.clone()));
-        tasks.extend([&coordinator.commit_admission, &coordinator.read_admission].map(Admission::start_shedding));
+        let admissions = [&coordinator.commit_admission, &coordinator.read_admission].map(Arc::clone);
+        tasks.extend(admissions.iter().map(Admission::start_shedding));
+        tasks.push(Admission::start_timing_round_trips(host, admissions, coordinator.leadership.clone()));
         Ok((coordinator, tasks))
     }
 }

@@ -29,9 +29,8 @@ use self::fair_queue::FairQueue;
 
 /// How often the limit is set anew, and the queue is looked through for those who have waited too long.
 const ROUND: Duration = Duration::from_millis(100);
-/// A read waits for the reign to be confirmed. So its target is longer by this many round trips to the other members.
+/// A read waits for the reign to be confirmed, and a commit for the members. So the target is longer by this many round trips to them.
 const ROUND_TRIPS_ALLOWED: u32 = 4;
-const ROUND_TRIP_RISE_MAX: Duration = Duration::from_micros(500);
 /// A request that has waited this long is told to come back. It is less than the time after which it may be sent again.
 pub(crate) const WAIT_MAX: Duration = Duration::from_secs(2);
 /// `status` calls it overload when requests have waited this long.
@@ -120,8 +119,9 @@ struct AdmissionState {
     spares_under_way: usize,
     /// How many permits of either kind each user holds, if any.
     held: FxHashMap<UserHash, usize>,
-    /// As last measured, if it counts.
-    round_trip: Duration,
+    /// The last two that were measured. The shorter counts, since one late answer would let a flood in.
+    round_trips: [Duration; 2],
+    timings: u64,
     queues: [FairQueue<Waiter>; 3],
     /// Counts the permits that have gone to the queues.
     turn: u32,
@@ -197,19 +197,28 @@ impl Admission {
     }
 
     /// Keeps a slow network from being taken for overload. It runs on the vital threads, where the load does not delay it.
-    pub fn start_timing_round_trips(self: &Arc<Self>, leadership: Leadership) -> Task {
-        let this = self.clone();
-        self.host.spawn(async move {
+    pub fn start_timing_round_trips(host: &Host, admissions: [Arc<Self>; 2], leadership: Leadership) -> Task {
+        let clock = host.clone();
+        host.spawn(async move {
             loop {
-                this.host.sleep(ROUND).await;
-                let (began, served) = (this.host.now(), this.state.lock().last_round.served);
-                if served as usize >= this.target.limit_min && leadership.confirm().await.is_ok() {
-                    // It rises only by steps, since one late answer would let a flood in.
-                    let (mut state, took) = (this.state.lock(), this.host.now() - began);
-                    state.round_trip = took.min(state.round_trip + ROUND_TRIP_RISE_MAX);
+                clock.sleep(ROUND).await;
+                let began = clock.now();
+                if admissions.iter().any(|it| it.wants_round_trip()) && leadership.confirm().await.is_ok() {
+                    admissions.iter().for_each(|it| it.note_round_trip(clock.now() - began));
                 }
             }
         })
+    }
+
+    /// It is timed in advance, since the first burst may be over in a few rounds, and again whenever the limit may matter.
+    fn wants_round_trip(&self) -> bool {
+        let state = self.state.lock();
+        state.timings < 2 || state.last_round.queued > 0 || state.last_round.served as usize >= self.target.limit_min
+    }
+
+    fn note_round_trip(&self, took: Duration) {
+        let mut state = self.state.lock();
+        (state.round_trips, state.timings) = ([state.round_trips[1], took], state.timings + 1);
     }
 
     pub fn figures(&self) -> Admitting {
@@ -230,7 +239,7 @@ impl Admission {
 
         state.last_round = std::mem::take(&mut state.this_round);
         let RoundCounts { served, service_time, queued, .. } = state.last_round;
-        let target = self.target.service_time + state.round_trip * ROUND_TRIPS_ALLOWED;
+        let target = self.target.service_time + state.round_trips[0].min(state.round_trips[1]) * ROUND_TRIPS_ALLOWED;
         let limit = if service_time > target * served {
             // By Little's law, so many at once are served in the time that we aim at.
             (f64::from(served) * target.div_duration_f64(now - began)) as usize
@@ -404,10 +413,24 @@ mod tests {
         let (admission, each) =
             (Admission::new(&Host::current(), ServiceTarget::of_reads(4096)), Duration::from_millis(12));
         assert_eq!(limit_after(&admission, 3000, each), 150);
-        admission.state.lock().round_trip = each / 2;
+        admission.note_round_trip(each / 2);
+        assert_eq!(limit_after(&admission, 3000, each), 150, "one late answer is not a slow network");
+        admission.note_round_trip(each / 2);
         assert_eq!(limit_after(&admission, 3000, each), 4096);
         (0..100).for_each(|_| admission.end_round(Instant::default(), Instant(ROUND)));
         assert!(admission.state.lock().limit < 150);
+    }
+
+    #[tokio::test]
+    async fn round_trips_are_timed_at_first_and_while_requests_queue_however_few_are_served() {
+        let admission = Admission::new(&Host::current(), ServiceTarget::of_reads(4096));
+        for _ in 0..2 {
+            assert!(admission.wants_round_trip());
+            admission.note_round_trip(Duration::ZERO);
+        }
+        assert!(!admission.wants_round_trip());
+        limit_after(&admission, 1, ROUND);
+        assert!(admission.wants_round_trip());
     }
 
     #[tokio::test]

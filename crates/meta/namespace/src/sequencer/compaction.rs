@@ -292,10 +292,15 @@ impl Draft {
     pub fn relink(&mut self, run: &ExtentRun, twins: &[Option<(BlockId, u32)>], oldest_snapshot: Position) -> bool {
         let Some((shape, stored)) = self.view().still_as_planned(run) else { return false };
         let (mut old, mut new, mut blocks) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for (stored, (block, block_offset)) in stored.into_iter().zip(twins).filter_map(|(it, twin)| Some((it, (*twin)?))) {
+        for (stored, (block, block_offset)) in
+            stored.into_iter().zip(twins).filter_map(|(it, twin)| Some((it, (*twin)?)))
+        {
             // It may have been freed since, and must be kept as safely as this file asks.
             let found = blocks.entry(block).or_insert_with(|| self.view().block(block));
-            if found.as_ref().is_some_and(|it| it.live_references() > 0 && !it.is_short() && it.wanted >= stored.row.copies) {
+            if found
+                .as_ref()
+                .is_some_and(|it| it.live_references() > 0 && !it.is_short() && it.wanted >= stored.row.copies)
+            {
                 let extent = FileExtent { block, block_offset, ..stored.row.extent };
                 push_joined(&mut new, ExtentRow { extent, ..stored.row }, oldest_snapshot);
                 old.push(stored);
