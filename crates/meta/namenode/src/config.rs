@@ -42,7 +42,7 @@ pub struct Config {
     pub idle_before_eviction: Duration,
     /// The longest that a transaction which keeps losing may hold back its rivals' commits, and wait for that turn.
     pub turn_max: Duration,
-    /// A folder or a file is leased to caches only once it has not changed for this long.
+    /// A folder or a file is leased to caches only once it has not changed for this long. A folder gets one try sooner.
     pub lease_after: Duration,
     /// A batch takes no more changes once it has this many bytes.
     pub batch_bytes: usize,

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
 use pactfs_namespace::{Draft, ReadView, RowHash};
-use pactfs_types::Position;
 use pactfs_types::folder_leases::{HolderId, LeaseId, Response, TERM_AT_COORDINATOR};
 use pactfs_types::ticket::Bearer;
+use pactfs_types::{InodeId, Position};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
+use crate::kept_listings::KeptListings;
 use crate::txn_table::folder_leases_key;
 
 /// The most covered rows and holdings together, each of which takes about 60 bytes. A full table gives no more leases.
@@ -34,6 +35,10 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(900);
 /// The row that makes a successor wait is removed once no term has run for this long. The same goes for idle holders while
 /// the table is short of room.
 const CALM_TIME: Duration = Duration::from_secs(2);
+/// A folder that has changed once, as by a script's new log, need only be quiet for this fraction of the usual time.
+const LULLS_PER_QUIET_TIME: u32 = 16;
+/// If that has cost a recall it must be quiet for the whole time, until it has not been found busy for so many of those.
+const RESTLESS_QUIET_TIMES: u32 = 8;
 
 /// Every lease also covers the rights with which it was taken.
 #[derive(Hash)]
@@ -50,6 +55,7 @@ impl Rights<'_> {
 
 pub(crate) struct FolderLeases {
     host: Host,
+    pub listings: KeptListings,
     table: Mutex<Table>,
     /// Told when a lease that was recalled has gone.
     released: Notify,
@@ -68,6 +74,10 @@ struct Table {
     holders: BTreeMap<HolderId, Holder>,
     holdings: usize,
     leases_made: u64,
+    /// For how long a folder or a file must usually have been unchanged to be leased.
+    quiet_time: Duration,
+    /// When each folder was last found busy, if an early lease on it has been recalled.
+    restless: FxHashMap<InodeId, Instant>,
     /// The batch that wrote the row by which a successor knows to wait, while there is one.
     announced_at: Option<Position>,
     /// When the terms that earlier coordinators gave are over, until that has been seen to pass.
@@ -81,6 +91,9 @@ struct Lease {
     rows: Arc<[RowHash]>,
     /// Every snapshot from here on has the same rows.
     since: Position,
+    folder: InodeId,
+    /// When the folder will have been quiet for the usual time.
+    quiet_at: Instant,
     holders: FxHashSet<HolderId>,
     /// Once it is recalled: when the terms that were running then are over. Any later term begins with news of the recall.
     recalled_until: Option<Instant>,
@@ -110,12 +123,26 @@ pub(crate) struct NotAnnounced;
 
 impl FolderLeases {
     /// Call it once this reign has begun, when no earlier one can give another term.
-    pub fn inherit(host: &Host, view: ReadView) -> Arc<Self> {
+    pub fn inherit(host: &Host, view: ReadView, quiet_time: Duration) -> Arc<Self> {
         let announced_at = view.row(&folder_leases_key()).map(|_| Position(0));
         let inherited_until = announced_at.map(|_| host.now() + TERM_AT_COORDINATOR);
         let last_term_ends = inherited_until.unwrap_or_default();
-        let table = Table { announced_at, inherited_until, last_term_ends, ..Table::default() };
-        Arc::new(Self { host: host.clone(), table: table.into(), released: Notify::new() })
+        let table = Table { announced_at, inherited_until, last_term_ends, quiet_time, ..Table::default() };
+        let (listings, released) = Default::default();
+        Arc::new(Self { host: host.clone(), listings, table: table.into(), released })
+    }
+
+    /// Whether a lease on a folder that has been unchanged for this long is likely to last.
+    pub fn is_worth_leasing(&self, folder: InodeId, unchanged_for: Duration) -> bool {
+        let table = &mut *self.table.lock();
+        match table.restless.get_mut(&folder) {
+            _ if unchanged_for >= table.quiet_time => true,
+            Some(found_busy_at) => {
+                *found_busy_at = self.host.now();
+                false
+            }
+            None => unchanged_for >= table.quiet_time / LULLS_PER_QUIET_TIME,
+        }
     }
 
     /// If not, a commit need not say what it writes. Call it in the sequencer.
@@ -147,15 +174,32 @@ impl FolderLeases {
         table.has_room_for(holder, 1).then(|| table.hold(holder, lease))
     }
 
+    /// Adds `holder` to this very lease. Returns false if that no longer stands.
+    pub fn join_if_standing(&self, holder: HolderId, id: LeaseId) -> bool {
+        let table = &mut *self.table.lock();
+        let joins =
+            table.leases.get(&id).is_some_and(|it| it.recalled_until.is_none()) && table.has_room_for(holder, 1);
+        joins.then(|| table.hold(holder, id)).is_some()
+    }
+
     /// As `join`, but makes the lease if need be. The caller has just found the rows unchanged in `draft`.
-    pub fn grant(&self, draft: &Draft, holder: HolderId, rows: Arc<[RowHash]>) -> Option<LeaseId> {
+    pub fn grant(
+        &self,
+        draft: &Draft,
+        holder: HolderId,
+        (folder, unchanged_for): (InodeId, Duration),
+        rows: Arc<[RowHash]>,
+    ) -> Option<LeaseId> {
         let table = &mut *self.table.lock();
         if !table.has_room_for(holder, rows.len()) || rows.iter().any(|row| table.claims.contains_key(row)) {
             return None;
         }
         let lease = table.standing.get(&rows).copied().unwrap_or_else(|| {
             // An empty batch may never be sent, and so never be part of a snapshot.
-            table.add_lease(rows, Position(draft.position().0 - u64::from(draft.is_empty())))
+            let since = Position(draft.position().0 - u64::from(draft.is_empty()));
+            let (holders, quiet_at) =
+                (FxHashSet::default(), self.host.now() + table.quiet_time.saturating_sub(unchanged_for));
+            table.add_lease(Lease { rows, since, folder, quiet_at, holders, recalled_until: None })
         });
         Some(table.hold(holder, lease))
     }
@@ -246,6 +290,8 @@ impl FolderLeases {
 
     pub fn forget_idle_holders(&self) {
         let (now, mut table) = (self.host.now(), self.table.lock());
+        let restless_time = table.quiet_time.saturating_mul(RESTLESS_QUIET_TIMES).min(IDLE_TIME_MAX);
+        table.restless.retain(|_, found_busy_at| now - *found_busy_at < restless_time);
         let is_short = table.weight() > WEIGHT_MAX / 4 * 3 || table.holders.len() > HOLDERS_MAX / 4 * 3;
         let idle_max = if is_short { CALM_TIME } else { IDLE_TIME_MAX };
         let is_idle = |holder: &Holder| now - holder.term_ends > idle_max;
@@ -272,15 +318,15 @@ impl Table {
         self.announced_at.is_some() && now > self.last_term_ends + CALM_TIME
     }
 
-    fn add_lease(&mut self, rows: Arc<[RowHash]>, since: Position) -> LeaseId {
+    fn add_lease(&mut self, lease: Lease) -> LeaseId {
         self.leases_made += 1;
         let id = LeaseId(self.leases_made);
-        for &row in rows.iter() {
+        for &row in lease.rows.iter() {
             self.covers.insert((row, id));
             *self.cover_counts.entry(row).or_default() += 1;
         }
-        self.standing.insert(rows.clone(), id);
-        self.leases.insert(id, Lease { rows, since, holders: FxHashSet::default(), recalled_until: None });
+        self.standing.insert(lease.rows.clone(), id);
+        self.leases.insert(id, lease);
         id
     }
 
@@ -301,6 +347,9 @@ impl Table {
         let is_new = lease.recalled_until.is_none();
         if is_new {
             self.standing.remove(&lease.rows);
+            if now < lease.quiet_at {
+                self.restless.insert(lease.folder, now);
+            }
             for holder in &lease.holders {
                 let holder = self.holders.get_mut(holder).expect("it holds a lease");
                 holder.recalls.push_back(id);
@@ -350,7 +399,7 @@ impl Table {
 impl Recall {
     /// Resolves once nobody answers from what the commit will change.
     pub async fn complete(&self) {
-        let FolderLeases { host, table, released } = &*self.leases;
+        let FolderLeases { host, table, released, .. } = &*self.leases;
         if let Some(until) = self.inherited_until {
             host.sleep_until(until).await;
         }

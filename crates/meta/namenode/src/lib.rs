@@ -17,7 +17,7 @@
 //! | `tokens` | the rows of S3 keys and links |
 //! | `coordinator` | the parts that one reign consists of |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
-//! | `folder_leases` | which machines cache which folders, and recalling those before a commit |
+//! | `folder_leases`, `kept_listings` | which machines cache which folders, and recalling those before a commit; the listings that they share |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
 //! | `memory`, `silence` | what open transactions may hold, and who waits for it; how long a client has been silent |
 //! | `exports` | the checkpoints that are being read into backups |
@@ -44,6 +44,7 @@ mod file_leases;
 mod file_locks;
 mod file_pins;
 mod folder_leases;
+mod kept_listings;
 mod last_room;
 mod memory;
 mod namenode_channels;

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use pactfs_namespace::{Coverage, ReadView, Transaction};
+use pactfs_namespace::{ReadView, Transaction};
 use pactfs_types::folder_leases::{FETCHED_FILES_MAX, ListedFolder, LocatedFile};
-use pactfs_types::op::{Answer, Detail, FILE_BYTES_MAX, Kind, NamedSnapshot, Op, PAGE_MAX, Stat, Step, StepResult};
+use pactfs_types::op::{Answer, FILE_BYTES_MAX, Kind, NamedSnapshot, Op, PAGE_MAX, Step, StepResult};
 use pactfs_types::open_files::OpenAccess;
 use pactfs_types::{Error, FsPath, User, check_name};
 
@@ -81,27 +81,25 @@ pub(crate) fn located_file(result: StepResult) -> Option<LocatedFile> {
     }
 }
 
-/// The folder at `top`, and then those below it, breadth first, for as long as `names_ahead` lasts.
-pub(crate) fn list_tree(
-    transaction: &mut Transaction,
+/// The folder at `top`, and then those below it, breadth first, for as long as `names_ahead` lasts. `list` gives one, unless it
+/// has more than so many names.
+pub(crate) fn list_tree<T>(
     top: FsPath,
-    names_max: u32,
-    names_ahead: u32,
-    detail: Detail,
-    is_quiet: impl Fn(&Stat) -> bool,
-) -> Vec<(ListedFolder, Coverage)> {
+    (names_max, names_ahead): (u32, u32),
+    mut list: impl FnMut(&FsPath, u32) -> Option<(ListedFolder, T)>,
+) -> Vec<(ListedFolder, T)> {
     let (mut listed, mut queue) = (Vec::new(), VecDeque::from([top.without_final_slash()]));
     let (mut limit, mut ahead) = (names_max.clamp(1, PAGE_MAX), names_ahead.min(NAMES_AHEAD_MAX));
     let mut is_top = true;
     while let Some(path) = queue.pop_front().filter(|_| limit > 0) {
         // Following its path costs about as much as listing that many names, and finding it too large as much as a quarter of them.
         let mut cost = path.names().count() as u32 + 1;
-        match transaction.list_for_cache(&path, limit, detail, &is_quiet) {
-            Some((folder, coverage)) => {
+        match list(&path, limit) {
+            Some((folder, more)) => {
                 let below = folder.entries.iter().filter(|it| it.entry.kind == Kind::Dir && it.may_read);
                 queue.extend(below.filter_map(|it| path.join(&it.entry.name).ok()));
                 cost += folder.entries.len() as u32;
-                listed.push((folder, coverage));
+                listed.push((folder, more));
             }
             None => cost += limit / 4,
         }

@@ -44,7 +44,7 @@ impl Coordinator {
     ) -> Result<(Arc<Self>, Vec<Task>), Deposed> {
         let store = &leadership.store()?;
         let inherited = store.applied();
-        let folder_leases = FolderLeases::inherit(host, ReadView::newest(store));
+        let folder_leases = FolderLeases::inherit(host, ReadView::newest(store), config.lease_after);
         let known = pactfs_net::formats::known();
         if let Some(Err(why)) = ReadView::newest(store).format_in_force().map(|it| known.check("the cluster", it)) {
             host.halt(&why);

@@ -151,3 +151,49 @@ fn a_doubted_term_is_renewed_before_the_next_answer() {
         assert_eq!(time_of(&world, files.stat(&path("/d/f"))).await, Duration::ZERO);
     });
 }
+
+/// A lease does not cover the times of the folders above it, so an old one shows that no row was read.
+#[test]
+fn a_second_machine_gets_the_first_ones_listing_while_its_lease_stands_and_another_user_never() {
+    play_adjusted(2, calm, |world| async move {
+        let (admin, deep) = (world.client(Role::Admin), path("/d/deep"));
+        admin.mkdir_all(&deep).await.unwrap();
+        admin.set_attributes(&deep, AttributeChange { mode: Some(0), ..Default::default() }).await.unwrap();
+        let seen_by = async |role| {
+            let files = world.client(role).with_leases();
+            let names = files.list(&deep, Detail::Names).await.map(|names| names.len()).map_err(|error| error.kind);
+            (names, files.cached_folder_on_the_way(&path("/d")).await.unwrap().map(|(_, above)| above.changed))
+        };
+        let first = seen_by(Role::Admin).await;
+        admin.create(&path("/d/f")).await.unwrap();
+        assert_eq!((first.0, seen_by(Role::Admin).await), (Ok(0), first));
+        assert_eq!(seen_by(Role::User).await.0, Err(ErrorKind::Denied));
+        admin.create(&path("/d/deep/f")).await.unwrap();
+        assert_eq!(seen_by(Role::Admin).await.0, Ok(1));
+    });
+}
+
+/// As one in which a script has just made its log.
+#[test]
+fn a_folder_is_leased_soon_after_one_change_but_not_again_if_that_has_cost_a_recall() {
+    let quiet_for_a_second = |knobs: &mut Knobs| {
+        calm(knobs);
+        knobs.namenode.lease_after = SECOND;
+    };
+    play_adjusted(2, quiet_for_a_second, |world| async move {
+        let (writer, folder) = (world.client(Role::User), path("/d"));
+        let is_leased_after = async |time| {
+            world.host.sleep(time).await;
+            let files = world.client(Role::User).with_leases();
+            files.list(&folder, Detail::Names).await.unwrap();
+            time_of(&world, files.stat(&folder)).await.is_zero()
+        };
+        writer.mkdir(&folder).await.unwrap();
+        assert!(is_leased_after(2 * SECOND).await);
+        writer.create(&path("/d/a")).await.unwrap();
+        assert!(is_leased_after(SECOND / 10).await);
+        writer.create(&path("/d/b")).await.unwrap();
+        assert!(!is_leased_after(SECOND / 10).await);
+        assert!(is_leased_after(SECOND).await);
+    });
+}

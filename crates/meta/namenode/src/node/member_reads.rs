@@ -114,7 +114,9 @@ impl NamenodeState {
         let mut reading = self.begin_reading(peer, applicant, as_user.as_ref(), Some(&name), Size::Brief).await?;
         let transaction = Some(&mut reading.transaction).filter(|it| !it.rechecks_rights() && *it.user() == rights)?;
         let detail = if has_stats { Detail::Stats } else { Detail::Names };
-        let listed = list_tree(transaction, path, names_max, names_ahead, detail, |_| true);
+        let listed = list_tree(path, (names_max, names_ahead), |path, limit| {
+            transaction.list_for_cache(path, limit, detail, |_| true, |_| true)
+        });
         Some(folder_leases::Response::Folders(listed.into_iter().map(|(folder, _)| folder).collect()))
     }
 

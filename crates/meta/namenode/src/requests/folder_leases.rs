@@ -11,7 +11,7 @@ use pactfs_types::delegation::Delegation;
 use pactfs_types::folder_leases::{Fetch, HolderId, List, ListedFolder, LocatedFile, Request, Response, Source};
 use pactfs_types::op::{Detail, Stat};
 use pactfs_types::ticket::Bearer;
-use pactfs_types::{Error, Format, Identity, User};
+use pactfs_types::{Error, Format, FsPath, Identity, User};
 
 use super::begin::PinnedSnapshot;
 use super::require_client;
@@ -19,6 +19,7 @@ use crate::admission::{Applicant, Permit};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::folder_leases::Rights;
+use crate::kept_listings::Question;
 use crate::pins::Pin;
 use crate::reading::{list_tree, located_file, open_and_locate, paths_to_fetch};
 use crate::rights::rights_of;
@@ -118,20 +119,41 @@ impl Coordinator {
         if matches!(&source, Source::Snapshot { rights, .. } if rights != transaction.user()) {
             return Ok(Response::Ended);
         }
-        // Times only say what is worth leasing. A wrong clock costs speed.
-        let (now_ns, quiet_ns) = (self.host.wall_clock().as_nanos() as i64, self.config.lease_after.as_nanos());
-        let is_quiet = |stat: &Stat| holder.is_none() || u128::from(stat.ctime_ns.abs_diff(now_ns)) >= quiet_ns;
-        let detail = if has_stats { Detail::Stats } else { Detail::Names };
-        let listed = list_tree(&mut transaction, path, names_max, names_ahead, detail, is_quiet);
+        let (leases, now) = (&self.folder_leases, self.host.wall_clock());
+        let is_wanted = |stat: &Stat| holder.is_none() || leases.is_worth_leasing(stat.inode, unchanged_for(stat, now));
+        let is_quiet = |stat: &Stat| holder.is_none() || unchanged_for(stat, now) >= self.config.lease_after;
+        let (detail, user) =
+            (if has_stats { Detail::Stats } else { Detail::Names }, Arc::new(transaction.user().clone()));
+        let question = |path: &FsPath| Question { user: user.clone(), path: path.clone(), has_stats };
+        let listed = list_tree(path, (names_max, names_ahead), |path, limit| {
+            if let Some(holder) = holder
+                && let Some(kept) = leases.listings.get(&question(path)).filter(|it| it.entries.len() <= limit as usize)
+                && kept.lease.is_some_and(|lease| leases.join_if_standing(holder, lease))
+            {
+                return Some((ListedFolder::clone(&kept), None));
+            }
+            let (folder, coverage) = transaction.list_for_cache(path, limit, detail, is_wanted, is_quiet)?;
+            Some((folder, Some(coverage)))
+        });
         drop(_permit);
         // The snapshot stays whole in our store only for as long as we are not deposed.
         if self.leadership.is_deposed() {
             return Err(Refusal::NotCoordinator);
         }
-        Ok(Response::Folders(match holder {
-            Some(holder) => self.lease(holder, (peer, as_user, transaction.user().clone()), pin, listed).await?,
-            None => listed.into_iter().map(|(folder, _)| folder).collect(),
-        }))
+        let (mut folders, mut unleased) = (Vec::new(), Vec::new());
+        for (folder, coverage) in listed {
+            match coverage.filter(|_| holder.is_some()) {
+                Some(coverage) => unleased.push((folder, coverage)),
+                None => folders.push(folder),
+            }
+        }
+        if let Some(holder) = holder {
+            for folder in self.lease(holder, (peer, as_user, User::clone(&user)), pin, unleased).await? {
+                leases.listings.keep(question(&folder.path), &folder);
+                folders.push(folder);
+            }
+        }
+        Ok(Response::Folders(folders))
     }
 
     /// Gives those of the folders that could be leased. `user` has listed them at `pin`.
@@ -160,8 +182,14 @@ impl Coordinator {
         let granting = self.change(move |this, draft| {
             let has_same_rights = rights_of(draft.view(), &peer, as_user.as_ref()).is_ok_and(|now| now == user);
             unjoined.retain(|(_, coverage, _)| has_same_rights && coverage.is_unchanged(&pin.snapshot, draft));
-            let grant = |(folder, _, rows)| {
-                Some(ListedFolder { lease: Some(this.folder_leases.grant(draft, holder, rows)?), ..folder })
+            let grant = |(folder, _, rows): (ListedFolder, _, _)| {
+                let lease = this.folder_leases.grant(
+                    draft,
+                    holder,
+                    (folder.stat.inode, unchanged_for(&folder.stat, this.host.wall_clock())),
+                    rows,
+                )?;
+                Some(ListedFolder { lease: Some(lease), ..folder })
             };
             Vec::from_iter(unjoined.into_iter().filter_map(grant))
         });
@@ -219,4 +247,9 @@ impl Coordinator {
             }
         }
     }
+}
+
+/// Times only say what is worth leasing. A wrong clock costs speed.
+fn unchanged_for(stat: &Stat, now: Duration) -> Duration {
+    Duration::from_nanos(stat.ctime_ns.abs_diff(now.as_nanos() as i64))
 }

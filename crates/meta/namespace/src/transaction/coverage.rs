@@ -104,13 +104,14 @@ impl Coverage {
 impl Transaction {
     /// Lists a whole folder for a cache. Entries that are not `is_quiet` get no stat, and are not covered.
     ///
-    /// Gives nothing if the folder itself is not quiet, has more than `names_max` names, is closed to the user, or is reached
+    /// Gives nothing if the folder itself is not `is_wanted`, has more than `names_max` names, is closed to the user, or is reached
     /// by a link. The caller then asks in the ordinary way, and is told why.
     pub fn list_for_cache(
         &mut self,
         path: &FsPath,
         names_max: u32,
         detail: Detail,
+        is_wanted: impl Fn(&Stat) -> bool,
         is_quiet: impl Fn(&Stat) -> bool,
     ) -> Option<(ListedFolder, Coverage)> {
         // A walk skips the folders on its trail, whose rows it takes to be in the read set already.
@@ -123,7 +124,7 @@ impl Transaction {
             way.push(self.describe(folder, inode, Fields::All, &mut Census::default()).ok()?);
         }
         // A cache says which names a folder lacks, and listing mere names does not ask for the right to that.
-        let stat = way.pop().filter(|it| is_quiet(it) && self.may_use(it, SEARCH))?;
+        let stat = way.pop().filter(|it| is_wanted(it) && self.may_use(it, SEARCH))?;
         let snapshot = self.snapshot.clone();
         let view = snapshot.view();
         if view.rows(DirEntry::after(stat.inode, None)).nth(names_max as usize).is_some() {
