@@ -9,6 +9,7 @@ mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
 mod leases;
+mod locks;
 mod maps;
 mod member_reads;
 mod memory;
