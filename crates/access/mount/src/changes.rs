@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FallocateFlags, SetAttr, TimeOrNow};
+use pactfs_client::Answered;
 use pactfs_types::FsPath;
 use pactfs_types::acl::AclChange;
 use pactfs_types::op::{
@@ -19,10 +20,11 @@ use crate::fault::{FuseError, Result};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opening;
+use crate::paths::lock_paths;
 use crate::removed;
 use crate::stats::{last_stat, stat_op};
 use crate::tenants::Tenant;
-use crate::tree::{Tree, answers_of};
+use crate::tree::{Tree, answers_of, run_checked};
 use crate::writing::Edit;
 
 /// A `stat` by path has just looked its file up, and most programs follow an open by an `fstat`. Any later one asks again.
@@ -131,9 +133,6 @@ impl Tree {
             Some(AclChange::Access(Some(acl))) => Some(acl.mode()),
             _ => change.mode,
         };
-        if let Some(mode) = new_mode.filter(|_| node.kind == Kind::Dir) {
-            self.own_folders.note_folders_mode(mode);
-        }
         let is_dirty = {
             let state = &mut *node.state.lock();
             let is_maker = state.files.iter().any(|file| file.is_maker && file.grip.tenant.number == tenant.number);
@@ -172,10 +171,29 @@ impl Tree {
                 .chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)])
                 .collect()
         };
-        let stat = match self.run_on(&tenant.files, tenant, node, step).await {
+        // Both locks are taken in this order by whoever makes a name.
+        let _paths = if node.kind == Kind::Dir { Some(lock_paths(&[node], &[]).await) } else { None };
+        let _changing = match node.kind {
+            Kind::Dir if !sets_only_times => self.own_folders.begin_changing(node.inode, new_mode).await,
+            _ => None,
+        };
+        let ran = match self.path_for_sure_change(node, &change) {
+            Some(path) => {
+                let is_same = Op::Expect { path: path.clone(), inode: node.inode };
+                tenant.files.defer(vec![is_same, Op::SetAttributes { path, change: change.clone() }]).await?;
+                Ok(Answered::With(Vec::new()))
+            }
+            None if node.kind == Kind::Dir => {
+                let path = node.path()?;
+                run_checked(&tenant.files, vec![Op::Expect { path: path.clone(), inode: node.inode }], step(&path))
+                    .await
+            }
+            None => self.run_on(&tenant.files, tenant, node, step).await.map(|(_, answered)| answered),
+        };
+        let stat = match ran {
             // A folder on its path was moved away, and has been moved back since.
             Err(FuseError(Errno::ENOENT)) => return Err(FuseError::STALE),
-            ran => answers_of(ran?.1).and_then(last_stat),
+            ran => answers_of(ran?).and_then(last_stat),
         };
         if change.mtime_ns.is_some() {
             self.naming_times.lock().remove(&node.inode);
@@ -185,6 +203,17 @@ impl Tree {
         _ = stat.inspect(|stat| state.take_attributes(stat));
         state.changed_at = self.tick();
         Ok(())
+    }
+
+    /// If the change cannot fail, since it is a plain one of something that this transaction has just made.
+    fn path_for_sure_change(&self, node: &Node, change: &AttributeChange) -> Option<FsPath> {
+        let is_plain = change.mode.is_none_or(|mode| mode <= 0o777)
+            && AttributeChange { mode: None, ..change.clone() }.sets_only_times();
+        (is_plain && self.own_folders.is_in_use()).then_some(())?;
+        match node.kind {
+            Kind::Dir => node.path().ok().filter(|_| self.own_folders.has(node.inode)),
+            _ => node.state.lock().files.iter().find(|it| it.is_maker).map(|it| it.grip.path.clone()),
+        }
     }
 
     /// It commits with the writes that follow, or at once if those would be appends. `is_at_open` if it is for `O_TRUNC`.
@@ -226,7 +255,7 @@ impl Tree {
         if node.state.lock().stat.kind != Kind::File {
             return Err(FuseError(Errno::EACCES));
         }
-        let opening = Opening { access: OpenAccess { read: false, write: true }, appends: true, process: None };
+        let opening = Opening::of(OpenAccess { read: false, write: true }, true);
         let file = self.attach(tenant, node, opening, None, false).await?;
         let truncated = self.truncate(&file, size, true).await;
         self.detach(file.handle)?;

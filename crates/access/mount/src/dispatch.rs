@@ -24,9 +24,10 @@ use tokio::sync::Notify;
 
 use crate::call::{Call, yield_before_copying};
 use crate::door::DOOR_HANDLE;
-use crate::kernel::{KernelEntry, KernelRequests, OPENED};
+use crate::kernel::{KernelEntry, KernelRequests, OPENED, Opened};
 use crate::locks::{Locking, WHOLE_FILE};
 use crate::names::NewMode;
+use crate::shared_pages::send_opened;
 use crate::snapshots::is_past;
 use crate::tree::Tree;
 use crate::writing::Edit;
@@ -36,6 +37,28 @@ const LINGER_TIME: Duration = Duration::from_micros(60);
 /// The same after a write, provided that the one before came within that time.
 const STREAM_LINGER_TIME: Duration = Duration::from_micros(500);
 
+/// Adaptive spinning. On a machine with no idle core the program cannot run while we spin, so its request never comes.
+#[derive(Default)]
+struct Lingering {
+    /// How many more times it has been in vain than not, within bounds.
+    misses: u32,
+    skipped: u32,
+}
+
+impl Lingering {
+    const MISSES_MAX: u32 = 8;
+    const SKIPPED_MAX: u32 = 64;
+
+    fn is_worth_trying(&mut self) -> bool {
+        self.skipped = if self.misses < Self::MISSES_MAX { 0 } else { (self.skipped + 1) % Self::SKIPPED_MAX };
+        self.skipped == 0
+    }
+
+    fn note(&mut self, has_paid: bool) {
+        self.misses = if has_paid { self.misses.saturating_sub(2) } else { Self::MISSES_MAX.min(self.misses + 1) };
+    }
+}
+
 pub struct Dispatch {
     kernel: Arc<KernelRequests>,
     tree: Arc<Tree>,
@@ -43,6 +66,7 @@ pub struct Dispatch {
     /// Where requests arrive. It is known only once the session has begun.
     device: Arc<OnceLock<OwnedFd>>,
     written_at: Mutex<Instant>,
+    lingering: Mutex<Lingering>,
     /// Of the requests that are under way.
     interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<Notify>>>>,
 }
@@ -55,6 +79,7 @@ impl Dispatch {
             runtime: Handle::current(),
             device,
             written_at: Mutex::new(Instant::now()),
+            lingering: Mutex::default(),
             interrupts: Arc::default(),
         }
     }
@@ -76,8 +101,15 @@ impl Dispatch {
     }
 
     fn linger(&self, time: Duration) {
-        let began = Instant::now();
-        while began.elapsed() < time && !self.has_request() {}
+        if !self.lingering.lock().is_worth_trying() || self.has_request() {
+            return;
+        }
+        let (began, mut has_come) = (Instant::now(), false);
+        while !has_come && began.elapsed() < time {
+            has_come = self.has_request();
+        }
+        // If it took longer we have been preempted, and would have been woken as soon.
+        self.lingering.lock().note(has_come && began.elapsed() < time);
     }
 
     fn has_request(&self) -> bool {
@@ -127,7 +159,7 @@ type Labels<'a> = [SecurityContext<'a>];
 
 impl Filesystem for Dispatch {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        self.kernel.init(config)
+        self.kernel.init(config, &self.device)
     }
 
     fn interrupt(&self, _: &Request, interrupted: RequestId) -> Result<(), Errno> {
@@ -168,7 +200,9 @@ impl Filesystem for Dispatch {
             _ = tree.node(ino).map(|node| node.state.lock().pages.note_missing(range));
             return reply.error(Errno::EAGAIN);
         }
+        let paging = file.as_ref().ok().map(|file| tree.begin_paging(&file.node));
         self.serve(async move {
+            let _paging = paging;
             yield_before_copying(size as usize).await;
             let read = async {
                 match file {
@@ -219,7 +253,10 @@ impl Filesystem for Dispatch {
             false => Edit::Write { offset, data, appends: flags.0 & O_APPEND != 0, thread },
         };
         let is_streaming = self.written_at.lock().elapsed() < STREAM_LINGER_TIME;
+        let written_back = file.as_ref().ok().filter(|_| matches!(edit, Edit::WriteBack { .. }));
+        let paging = written_back.map(|file| tree.begin_paging(&file.node));
         let has_ended = self.begin(async move {
+            let _paging = paging;
             match tree.watch("write", async { tree.edit(&*file?, edit).await }).await {
                 Ok(()) => reply.written(bytes),
                 Err(errno) => reply.error(errno),
@@ -290,7 +327,10 @@ impl Filesystem for Dispatch {
         rename(parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr, flags: RenameFlags, _: Option<Owner>)
             [name, new_name] (&call, parent, &name, new_parent, &new_name, flags) -> ReplyEmpty, () => reply.ok();
         open(ino: INodeNo, flags: OpenFlags, _: bool) [] (&call, ino, flags)
-            -> ReplyOpen, (handle, how) => reply.opened(handle, how);
+            -> ReplyOpen, (handle, how) => match how {
+                Opened::As(flags) => reply.opened(handle, flags),
+                Opened::Through(backing) => send_opened(reply, handle, &backing),
+            };
         flush(_: INodeNo, handle: FileHandle, owner: LockOwner) [] (&call, handle, owner) -> ReplyEmpty, () => reply.ok();
         fsync(ino: INodeNo, handle: FileHandle, _: bool) [] (&call, ino, handle) -> ReplyEmpty, () => reply.ok();
         fallocate(_: INodeNo, handle: FileHandle, offset: u64, length: u64, how: FallocateFlags)

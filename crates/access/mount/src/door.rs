@@ -13,7 +13,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -66,7 +66,8 @@ enum Visitor {
     /// With its number in `holds`.
     Holds(u64),
     KeepsPages,
-    DropsPages,
+    /// With the number by which its thread can be found, if somebody watches that.
+    DropsPages(Option<u64>),
     /// It asks for a descriptor's stat, so that we learn which node that has.
     Probes(Option<INodeNo>),
 }
@@ -133,7 +134,7 @@ impl Door {
     }
 
     pub fn drops_pages(&self, thread: u32) -> bool {
-        self.visitors.lock().get(&thread) == Some(&Visitor::DropsPages)
+        matches!(self.visitors.lock().get(&thread), Some(Visitor::DropsPages(_)))
     }
 
     /// For a request for a stat. Returns whether it was only a probe, which needs no answer.
@@ -166,6 +167,15 @@ impl Door {
         self.enter(Goal::of(node), errand, None).await
     }
 
+    /// A purge whose thread [`Self::purger`] finds by that number.
+    pub async fn purge_as(&self, node: &Node, number: u64) -> io::Result<()> {
+        self.enter(Goal::of(node), Errand::Purge, Some(number)).await
+    }
+
+    pub fn purger(&self, number: u64) -> Option<u32> {
+        self.visitors.lock().iter().find(|(_, it)| **it == Visitor::DropsPages(Some(number))).map(|(&thread, _)| thread)
+    }
+
     /// Takes the kernel's lock on a node, if that comes free in `time`. It may be dropped at any time.
     pub async fn hold(&self, node: &Node, time: Duration) -> io::Result<Held> {
         let (door, number, (sender, held)) = (self.clone(), rand::random(), oneshot::channel());
@@ -195,10 +205,13 @@ impl Door {
         self.on_own_thread(move |door, thread| Ok(door.probe(thread, process, inode))).await
     }
 
-    async fn enter(&self, goal: Goal, errand: Errand, hold: Option<u64>) -> io::Result<()> {
+    async fn enter(&self, goal: Goal, errand: Errand, number: Option<u64>) -> io::Result<()> {
         let Goal { node, inode, openers, claim } = goal;
-        let visitor = if matches!(errand, Errand::Purge) { Visitor::DropsPages } else { Visitor::KeepsPages };
-        let (visitor, writes) = (hold.map_or(visitor, Visitor::Holds), matches!(errand, Errand::Grow { .. }));
+        let visitor = match errand {
+            Errand::Purge => Visitor::DropsPages(number),
+            _ => number.map_or(Visitor::KeepsPages, Visitor::Holds),
+        };
+        let writes = matches!(errand, Errand::Grow { .. });
         let visit = move |door: &Self, thread| {
             let _claim = claim;
             let open = |path: &Path| {
@@ -243,23 +256,40 @@ impl Door {
         // Its number must not pass to another file during the visit.
         let top = self.top.as_ref().map(|top| top.upgrade().ok_or(io::ErrorKind::NotConnected)).transpose()?;
         let visit = move || {
-            // A handler would use a descriptor.
-            SigSet::all().thread_block()?;
-            // SAFETY: other threads keep their descriptors, and this one uses none of those. It must not even wake a task.
-            if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } != 0 {
-                return Err(io::Error::last_os_error());
-            }
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             let done = work(&door, thread);
             door.visitors.lock().remove(&thread);
             done
         };
-        let joined = tokio::task::spawn_blocking(move || {
-            let _top = top;
-            std::thread::Builder::new().spawn(visit).map(|it| it.join())
-        });
-        joined.await??.map_err(|_| io::Error::other("the door's thread has panicked"))?
+        on_thread_apart(Vec::new(), top, visit).await
     }
+}
+
+/// Runs `work` on a thread that has none of our descriptors but the `kept` ones. `needed` is dropped when that has ended.
+pub async fn on_thread_apart<T: Send + 'static>(
+    mut kept: Vec<RawFd>,
+    needed: impl Send + 'static,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    kept.sort_unstable();
+    let apart = move || {
+        // A handler would use a descriptor.
+        SigSet::all().thread_block()?;
+        let starts = std::iter::once(0).chain(kept.iter().map(|&it| it as u32 + 1));
+        let ends = kept.iter().map(|&it| it as u32).chain([u32::MAX]);
+        for (start, end) in Vec::from_iter(starts.zip(ends)).into_iter().rev().filter(|(start, end)| start < end) {
+            // SAFETY: other threads keep their descriptors, and this one uses none of those. It must not even wake a task.
+            if unsafe { libc::syscall(libc::SYS_close_range, start, end - 1, libc::CLOSE_RANGE_UNSHARE) } != 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+        work()
+    };
+    let joined = tokio::task::spawn_blocking(move || {
+        let _needed = needed;
+        std::thread::Builder::new().spawn(apart).map(|it| it.join())
+    });
+    joined.await??.map_err(|_| io::Error::other("the door's thread has panicked"))?
 }
 
 fn run(file: &File, errand: Errand) -> io::Result<()> {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -30,21 +30,29 @@ impl State {
         self.reader().is_some() && !self.has_writers()
     }
 
+    /// Whether a writer must have another node.
+    pub fn is_left_to_readers(&self, appends: bool) -> bool {
+        (appends || self.shares_pages()) && self.is_only_read()
+    }
+
     /// Whether this would bring readers and appenders together. Beside a writer in place they must share its pages.
     pub fn would_mix(&self, opening: Opening) -> bool {
         if opening.access.write {
-            return opening.appends && self.is_only_read();
+            return self.is_left_to_readers(opening.appends);
         }
         let is_appended_to = self.has_writers() || (self.is_dirty() && !self.has_writes_in_place());
-        (is_appended_to || self.promised_until > Instant::now()) && !self.files.iter().any(|it| it.writes_in_place())
+        (is_appended_to || self.is_promised()) && !self.files.iter().any(|it| it.writes_in_place())
     }
 }
 
 impl Tree {
     /// Call this at each open. From the time when their mount has the file open for writing, readers keep up with its edits,
-    /// unless they have an older version than those.
-    pub fn note_followers(&self, node: &Node) {
-        let versions = self.versions_of(node);
+    /// unless they have an older version than those. That is judged anew whenever the mount gets its first writer.
+    pub fn note_followers(&self, file: &OpenFile) {
+        let versions = self.versions_of(&file.node);
+        let has_other_writer =
+            |it: &Arc<Node>| it.state.lock().files.iter().any(|it| it.access.write && it.handle != file.handle);
+        let is_first_writer = file.access.write && !versions.iter().any(has_other_writer);
         let of_writers = versions
             .iter()
             .filter_map(|it| Some(it.state.lock()).filter(|it| it.has_writers()).map(|it| it.stat.rewritten));
@@ -53,7 +61,9 @@ impl Tree {
             let state = &mut *version.state.lock();
             let is_older =
                 |base: &Arc<Base>| base.stat.changed < rewritten || base.is_rewritten.load(Ordering::Relaxed);
-            state.is_follower |= state.is_only_read() && !state.base.as_ref().is_some_and(is_older);
+            state.is_follower &= !is_first_writer || state.owes_a_move;
+            state.is_follower |=
+                state.is_only_read() && !state.shares_pages() && !state.base.as_ref().is_some_and(is_older);
         }
     }
 

@@ -23,6 +23,7 @@ use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::LAYER_BYTES_MAX;
+use crate::moving::AskingSize;
 use crate::nodes::Node;
 use crate::processes::process_of;
 use crate::read_ahead::ReadSource;
@@ -52,8 +53,12 @@ impl State {
         only_appends && self.is_at_rest()
     }
 
-    fn is_at_rest(&self) -> bool {
-        !self.has_layers() && self.shifting_to.is_none() && !self.is_shedding && self.loss.is_none()
+    pub fn is_at_rest(&self) -> bool {
+        !self.shares_pages()
+            && !self.has_layers()
+            && self.shifting_to.is_none()
+            && !self.is_shedding
+            && self.loss.is_none()
     }
 
     /// A lock lets it grow even if it could be written in place.
@@ -110,9 +115,11 @@ impl Node {
     /// Its size, once the door has finished giving the kernel another. Until then a mapping of the new size would have pages
     /// that the kernel takes to lie beyond the end. The wait is bounded, since a seek has the lock that the door needs.
     /// By then the old last page is whole, so the kernel may have the full size from us.
-    pub async fn size_when_grown(&self, shedding_time: Duration) -> u64 {
+    /// `asker` is a thread that may be in such a seek.
+    pub async fn size_when_grown(&self, shedding_time: Duration, asker: Option<u32>) -> u64 {
         let began = Instant::now();
         if self.state.lock().is_shedding {
+            let _asking = asker.map(|thread| AskingSize::begin(self, thread));
             _ = tokio::time::timeout(shedding_time, self.reloading.closed()).await;
         }
         loop {

@@ -2,19 +2,60 @@
 //!
 //! The file's bytes take the place of a pin. In all else it is an ordinary open file, with a handle of its user's. If it
 //! stays open, it is pinned after all, together with the others that have, so that it can [follow](crate::following) appends.
+//! While a program keeps opening such files, as one does that loads its libraries, their pins wait unless it asks for a size.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use pactfs_client::CachedFile;
 use pactfs_types::op::Stat;
+use parking_lot::Mutex;
 
 use crate::base::Base;
 use crate::fault::Result;
 use crate::nodes::Node;
+use crate::state::State;
 use crate::tenants::{Grip, Tenant};
 use crate::tree::Tree;
 
+/// A burst of opens is over after this long without one.
+const PAUSE_TIME: Duration = Duration::from_millis(250);
+const BURST_TIME_MAX: Duration = Duration::from_secs(2);
+/// Most programs ask for a file's size as they open and read it. One that asks later than this may be following it.
+const READING_TIME: Duration = Duration::from_millis(100);
+
+/// When the present burst of opens began, and its last.
+#[derive(Default)]
+pub struct Openings(Mutex<Option<(Instant, Instant)>>);
+
+impl Openings {
+    fn note(&self) {
+        let now = Instant::now();
+        self.0.lock().get_or_insert((now, now)).1 = now;
+    }
+
+    /// Whether the files that are open from memory should be pinned now. If so the next open begins another burst.
+    pub fn end_burst_if_due(&self) -> bool {
+        let burst = &mut *self.0.lock();
+        burst.take_if(|(first, last)| last.elapsed() >= PAUSE_TIME || first.elapsed() >= BURST_TIME_MAX);
+        burst.is_none()
+    }
+}
+
+impl State {
+    pub fn is_only_in_memory(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.whole.is_some() && !base.is_pinned())
+    }
+}
+
 impl Tree {
+    /// For a question about a node's size.
+    pub fn pin_if_followed(&self, node: &Arc<Node>) {
+        if Some(node.state.lock()).is_some_and(|it| it.is_only_in_memory() && it.looked_up.elapsed() >= READING_TIME) {
+            self.look_again_if_due(node);
+        }
+    }
+
     /// For reading. It gives nothing unless the node is the file's newest version, and this mount is not writing that.
     pub async fn open_from_memory(&self, tenant: &Arc<Tenant>, node: &Node) -> Result<Option<(Grip, Base)>> {
         let (Some(path), asked_at) = (node.path().ok().filter(|_| !is_written(node)), self.tick()) else {
@@ -22,6 +63,7 @@ impl Tree {
         };
         let file = tenant.files.open_cached(&path).await?.filter(|file| file.stat.inode == node.inode);
         let Some(CachedFile { stat, handle, bytes }) = file else { return Ok(None) };
+        self.openings.note();
         let state = &mut *node.state.lock();
         state.learn(&stat, asked_at);
         let grip = Grip { tenant: tenant.clone(), path: handle };

@@ -13,9 +13,10 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `own_folders`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `fences`, `wal` | taking turns with other clients |
+//! | `writing`, `appends`, `blind_appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
 //! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
+//! | `shared_pages` | one copy of a large read-only file for all of a user's batch scripts |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
@@ -25,6 +26,7 @@ mod acls;
 mod appends;
 mod attributes;
 mod base;
+mod blind_appends;
 mod call;
 mod changes;
 mod commits;
@@ -72,7 +74,9 @@ mod recall_polls;
 mod reloading;
 mod removed;
 mod restamping;
+mod retried_locks;
 mod session;
+mod shared_pages;
 mod site_links;
 mod snapshots;
 mod spill;

@@ -15,7 +15,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle};
 use pactfs_types::op::Stat;
@@ -96,7 +96,7 @@ impl Node {
     pub fn takes_new_writers(&self) -> bool {
         let is_current = {
             let state = self.state.lock();
-            let has_writers = state.has_writers() || state.is_dirty() || state.promised_until > Instant::now();
+            let has_writers = state.has_writers() || state.is_dirty() || state.is_promised();
             if !has_writers || state.loss.is_some() || state.is_private || state.is_shunned {
                 return false;
             }

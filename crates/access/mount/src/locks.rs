@@ -93,6 +93,9 @@ impl Tree {
             node.state.lock().note_idle();
             self.lease_news.notify_one();
         }
+        if !waits && locks.table.lock().held(asked.owner(), &WHOLE_FILE).is_none() {
+            asked.file.queue_for_refused_lock(request).await;
+        }
         match (asked.held(), is_exclusive) {
             (Some(true), false) => self.commit_under_lock(asked, true).await?,
             // Linux ends a shared `flock` before it gives the exclusive one, and this descriptor can overwrite nothing.
@@ -182,13 +185,22 @@ impl Tree {
             locks.releasing.closed().await;
             let freed = locks.freed.notified();
             let kept = locks.table.lock().kept_without(asked.owner(), &asked.lock(is_exclusive));
-            let Some(is_local) = self.try_lock(asked, is_exclusive, taking, waits).await? else { return Ok(kept) };
+            let Some(is_local) = self.try_lock(asked, is_exclusive, taking, waits).await? else {
+                asked.file.note_grant(&asked.lock(is_exclusive));
+                return Ok(kept);
+            };
             if asked.kind == LockKind::Flock && asked.held().is_some() {
                 // As on Linux, or two who both convert a shared lock would wait for each other.
                 self.unlock(asked).await?;
             } else if !waits && (is_local || asked.kind == LockKind::Fcntl || began.elapsed() >= RELEASE_TIME) {
+                if !is_local {
+                    asked.file.note_refusal(asked.lock(is_exclusive));
+                }
                 return Err(FuseError(Errno::EAGAIN));
-            } else if waits && !is_local && request.interruptible(await_turn(asked, is_exclusive)).await? {
+            } else if waits
+                && !is_local
+                && request.interruptible(await_turn(asked.file, asked.lock(is_exclusive))).await?.is_some()
+            {
                 // So that a waiter which the coordinator keeps calling in vain does not spin.
                 sleep(TRY_GAPS.start.min(gap - TRY_GAPS.start)).await;
             } else if waits {
@@ -398,11 +410,10 @@ impl Tree {
     }
 }
 
-/// Waits in the coordinator's queue for another mount's lock. Returns false if it cannot.
-async fn await_turn(asked: &Locking<'_>, is_exclusive: bool) -> bool {
-    let (Grip { tenant, path }, locks) = (&asked.file.grip, &asked.file.node.shared.locks);
-    let Some(client) = &tenant.client else { return false };
-    let holder = if let Some(holder) = locks.holder(tenant) { Ok(holder) } else { client.lock_holder().await };
-    let Ok(holder) = holder else { return false };
-    holder.await_turn(path, asked.lock(is_exclusive)).await.is_ok()
+/// Waits a little in the coordinator's queue for another mount's lock, if it can. Gives whether its turn has come.
+pub async fn await_turn(file: &OpenFile, lock: Lock) -> Option<bool> {
+    let (Grip { tenant, path }, locks) = (&file.grip, &file.node.shared.locks);
+    let client = tenant.client.as_ref()?;
+    let holder = if let Some(holder) = locks.holder(tenant) { holder } else { client.lock_holder().await.ok()? };
+    holder.await_turn(path, lock).await.ok()
 }

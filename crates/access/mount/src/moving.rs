@@ -19,6 +19,7 @@ use crate::fault::{FuseError, Result};
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::processes::{inspect, may_be_seeking};
 use crate::read_ahead::ReadSource;
 use crate::state::State;
 use crate::tree::{Tree, describe};
@@ -61,6 +62,23 @@ impl Drop for Shedding {
             }
             drop(reloading);
         });
+    }
+}
+
+/// While it lasts a thread is among a node's [`State::size_askers`].
+pub struct AskingSize<'a>(&'a Node, u32);
+
+impl<'a> AskingSize<'a> {
+    pub fn begin(node: &'a Node, thread: u32) -> Self {
+        node.state.lock().size_askers.push(thread);
+        Self(node, thread)
+    }
+}
+
+impl Drop for AskingSize<'_> {
+    fn drop(&mut self) {
+        let askers = &mut self.0.state.lock().size_askers;
+        _ = askers.iter().position(|&it| it == self.1).map(|place| askers.swap_remove(place));
     }
 }
 
@@ -116,6 +134,9 @@ impl Tree {
         has_lease: bool,
     ) -> Result<Moved> {
         let (node, is_lost) = (&file.node, file.node.state.lock().loss.is_some());
+        if node.state.lock().shares_pages() {
+            return Err(FuseError::STALE);
+        }
         for _ in 0..TRIES_MAX {
             if !is_lost {
                 {
@@ -199,7 +220,7 @@ impl Tree {
                 sized_at = None;
             } else if has_writers && !std::mem::replace(&mut has_waited, true) {
                 // The kernel clears what lies beyond a new size, which a write may have just put there.
-                held = self.door.hold(node, SEEK_TIME).await.ok();
+                held = self.hold_unless_a_seek_does(node).await;
             } else {
                 node.state.lock().told_size = None;
                 self.await_kernels_size(node, false).await?;
@@ -209,5 +230,26 @@ impl Tree {
         drop(held);
         self.make_current(node);
         Ok(())
+    }
+
+    /// An append that has chosen its offset, and then finds the size larger, is copied over bytes that readers can see.
+    /// So beside those two only a seek ends the wait for the kernel's lock, and no clock does.
+    async fn hold_unless_a_seek_does(&self, node: &Node) -> Option<Held> {
+        let may_do_without = async {
+            loop {
+                tokio::time::sleep(SEEK_TIME).await;
+                let askers = Some(node.state.lock())
+                    .filter(|state| state.reader().is_some() && state.files.iter().any(|it| it.appends))
+                    .map(|state| state.size_askers.clone());
+                let Some(askers) = askers else { return };
+                if inspect(move || askers.into_iter().any(may_be_seeking)).await == Some(true) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            held = self.door.hold(node, self.timeout / 4) => held.ok(),
+            () = may_do_without => None,
+        }
     }
 }

@@ -28,7 +28,7 @@ pub const TRIES_MAX: usize = 100;
 const FIRST_INDEX: u32 = 2;
 
 /// What a program asks for, and its umask. Only the coordinator knows whether a default ACL overrides that.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct NewMode {
     pub mode: u16,
     pub umask: u16,
@@ -55,6 +55,11 @@ impl Tree {
         if self.own_folders.lacks(link) && link.path().is_ok() {
             return Err(FuseError(Errno::ENOENT));
         }
+        if this_try == Try::First
+            && let Some(node) = self.own_folder_at(link)
+        {
+            return Ok(node);
+        }
         let reserves = this_try != Try::First && !self.is_transaction;
         if this_try == Try::First
             && let Some(node) = self.folder_on_the_way(tenant, link).await?
@@ -63,7 +68,7 @@ impl Tree {
         }
         let mut has_committed = false;
         for _ in 0..TRIES_MAX {
-            let (found, stat) = self.stat_name(tenant, link, reserves.then_some(thread)).await?;
+            let (found, stat) = self.stat_name(tenant, link, thread, reserves).await?;
             let asked_at = found.asked.tick;
             // The open that follows cannot ask for another try, so its snapshot must have what this mount has written.
             if reserves && !std::mem::replace(&mut has_committed, true) && self.commit_appends(stat.inode, thread).await
@@ -82,6 +87,7 @@ impl Tree {
             } else if reserves && node.kind == Kind::Dir {
                 nodes.note_restless(link);
             }
+            self.note_glimpse(&node, thread);
             if reserves {
                 self.threads.reserve(thread, link.folder.number, Reservation { node: node.number, ..found });
             }
@@ -90,12 +96,20 @@ impl Tree {
         Err(FuseError::STALE)
     }
 
-    /// Also says where it was found, in a reservation that has yet to get its node. `retrier` is a thread on its second try.
-    async fn stat_name(&self, tenant: &Tenant, link: &Link, retrier: Option<u32>) -> Result<(Reservation, Stat)> {
+    /// Also says where it was found, in a reservation that has yet to get its node. A thread `reserves` on its second try.
+    async fn stat_name(
+        &self,
+        tenant: &Tenant,
+        link: &Link,
+        thread: u32,
+        reserves: bool,
+    ) -> Result<(Reservation, Stat)> {
+        let (retrier, step) =
+            (reserves.then_some(thread), |path: &FsPath| [self.glimpse(thread), vec![stat_op(path)]].concat());
         let files = if retrier.is_some() { tenant.files.consistent().await? } else { tenant.files.clone() };
         let (asked, node) = (self.asking(), link.folder.number);
         let folder = retrier.and_then(|thread| self.threads.just_found(thread, tenant.number, node));
-        let folder = match (self.run_at(&files, link, |path| vec![stat_op(path)]).await, folder) {
+        let folder = match (self.run_at(&files, link, step).await, folder) {
             (Err(FuseError::STALE), Some(folder)) => folder,
             (ran, _) => {
                 let (path, answered) = ran?;
@@ -142,6 +156,13 @@ impl Tree {
         !versions.is_empty()
     }
 
+    /// As `look_up`, for a folder that this transaction has made in another such. Only we can have moved it.
+    fn own_folder_at(&self, link: &Link) -> Option<Arc<Node>> {
+        (self.own_folders.has(link.folder.inode) && link.path().is_ok()).then_some(())?;
+        let mut nodes = self.nodes.lock();
+        nodes.at(link).filter(|it| self.own_folders.has(it.inode)).inspect(|it| nodes.keep(it.number))
+    }
+
     /// As `look_up`, for a folder above one that is leased. Its times may be old, but the kernel asks again before it shows them.
     async fn folder_on_the_way(&self, tenant: &Tenant, link: &Link) -> Result<Option<Arc<Node>>> {
         let (Ok(path), asked_at) = (link.path(), self.tick()) else { return Ok(None) };
@@ -175,25 +196,36 @@ impl Tree {
         &self,
         tenant: &Tenant,
         link: &Link,
-        (kind, NewMode { mode, umask }): (Kind, NewMode),
+        (kind, new_mode): (Kind, NewMode),
         make: impl FnOnce(FsPath) -> Op,
         then: impl Fn(&FsPath) -> Step,
     ) -> Result<Made> {
-        let (asked, time_ns) = (self.asking(), now_ns());
-        self.own_folders.note_name(link);
+        let (NewMode { mode, umask }, _paths) = (new_mode, self.lock_name(link).await);
+        let (making, foretold) = self.own_folders.begin_making(link, (kind, new_mode)).await;
+        let (asked, time_ns, path) = (self.asking(), now_ns(), link.path()?);
         let ask = |path: &FsPath| then(path).into_iter().chain([stat_op(path)]);
-        let step = |path: &FsPath| {
-            // By the clock that times our writes, or `make` could not tell what came first.
-            let change =
-                AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
-            let making = [make(path.clone()), Op::SetAttributes { path: path.clone(), change }];
-            (mode & umask != 0).then_some(Op::Umask(umask)).into_iter().chain(making).chain(ask(path)).collect()
+        // By the clock that times our writes, or `make` could not tell what came first.
+        let change = AttributeChange { of_link: true, atime_ns: Some(time_ns), ..AttributeChange::written_at(time_ns) };
+        let step = (mode & umask != 0).then_some(Op::Umask(umask)).into_iter();
+        let step = step.chain([make(path.clone()), Op::SetAttributes { path: path.clone(), change }]);
+        let answered = match foretold {
+            Some(stat) => {
+                let is_as_foretold = Op::Expect { path: path.clone(), inode: stat.inode };
+                let step = expect_folder(&link.folder)?.into_iter().chain(step).chain([is_as_foretold]);
+                tenant.files.defer(step.chain(then(&path)).collect()).await?;
+                Answered::With(vec![Answer::Stat(Stat {
+                    mtime_ns: time_ns,
+                    ctime_ns: time_ns,
+                    atime_ns: time_ns,
+                    ..stat
+                })])
+            }
+            None => run_checked(&tenant.files, expect_folder(&link.folder)?, step.chain(ask(&path)).collect()).await?,
         };
-        let ran = self.run_at(&tenant.files, link, step).await;
-        let (stat, answers) = match ran? {
-            (_, Answered::With(answers)) => (last_stat(answers.clone())?, Some(answers)),
+        let (stat, answers) = match answered {
+            Answered::With(answers) => (last_stat(answers.clone())?, Some(answers)),
             // It has committed, whatever has happened since.
-            (path, Answered::Lost(txn)) => {
+            Answered::Lost(txn) => {
                 let inode = InodeId { txn, index: FIRST_INDEX };
                 let step = [Op::Expect { path: path.clone(), inode }].into_iter().chain(ask(&path));
                 let answers = tenant.files.run(step.collect()).await.ok();
@@ -202,10 +234,7 @@ impl Tree {
             }
         };
         self.note_names_changed(&link.folder);
-        if kind == Kind::Dir {
-            self.own_folders.note_made(stat.inode);
-            self.own_folders.note_folders_mode(stat.mode);
-        }
+        self.own_folders.note_made(&making, link, new_mode, &stat);
         let mut nodes = self.nodes.lock();
         // Another thread may have looked it up and changed it already.
         let node = nodes.remember(link, stat.clone(), asked.tick);

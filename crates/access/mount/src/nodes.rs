@@ -212,7 +212,7 @@ impl Nodes {
         let mut node = self.writers_node(found.inode).unwrap_or_else(|| found.clone());
         let is_left_to_readers = {
             let state = &mut *node.state.lock();
-            let is_left = appends && state.is_only_read();
+            let is_left = state.is_left_to_readers(appends);
             state.is_retired |= is_left;
             if !is_left {
                 promise(state);

@@ -14,6 +14,7 @@ use crate::fault::Result;
 use crate::nodes::{Link, Node};
 use crate::opener::Opener;
 use crate::read_ahead::ReadAhead;
+use crate::retried_locks::Refusals;
 
 pub struct OpenFile {
     pub opener: Opener,
@@ -31,6 +32,7 @@ pub struct OpenFile {
     has_failed_to_close: AtomicBool,
     /// Whether its next write may go on with the frame that ends a transaction in [SQLite's log](crate::wal).
     pub has_begun_last_frame: AtomicBool,
+    pub refusals: Mutex<Refusals>,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
     lock_owners: Mutex<Vec<LockOwner>>,
 }
@@ -57,6 +59,7 @@ impl OpenFile {
             resizings: Some(resizings).into(),
             has_failed_to_close,
             has_begun_last_frame: AtomicBool::new(false),
+            refusals: Mutex::default(),
             lock_owners,
         })
     }

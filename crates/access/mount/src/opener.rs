@@ -10,10 +10,18 @@ use crate::tenants::Grip;
 pub struct Opening {
     pub access: OpenAccess,
     pub appends: bool,
+    /// Whether the answer to the kernel can name a [backing file](crate::shared_pages).
+    pub may_pass_through: bool,
+    pub thread: u32,
     pub process: Option<u32>,
 }
 
 impl Opening {
+    /// By no thread of a program's.
+    pub fn of(access: OpenAccess, appends: bool) -> Self {
+        Self { access, appends, may_pass_through: false, thread: 0, process: None }
+    }
+
     /// How a transaction must guard a file that is opened so.
     pub fn guard(self) -> Option<Guard> {
         self.access.write.then_some(if self.appends && !self.access.read { Guard::Appending } else { Guard::InPlace })
@@ -58,6 +66,6 @@ impl Opener {
     }
 
     pub fn guard(&self) -> Option<Guard> {
-        Opening { access: self.access, appends: self.appends, process: self.process }.guard()
+        Opening::of(self.access, self.appends).guard()
     }
 }

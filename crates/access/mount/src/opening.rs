@@ -161,7 +161,7 @@ impl Tree {
         loop {
             let pins = access.read && node.state.lock().reader().is_none();
             let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
-            let opened = self.open_version(tenant, node, access, pins, retry.as_ref()).await;
+            let opened = self.open_version(tenant, node, opening, pins, retry.as_ref()).await;
             let mut state = node.state.lock();
             let (grip, pinned) = match opened {
                 Err(FuseError::STALE) if !access.read => {
@@ -192,6 +192,11 @@ impl Tree {
             if retry.is_none() && opening.process.is_some() && !self.is_transaction && state.would_mix(opening) {
                 return Err(FuseError::STALE);
             }
+            if state.files.is_empty() {
+                self.choose_pages(node, &mut state, !access.write && opening.may_pass_through);
+            } else if state.shares_pages() && (access.write || !opening.may_pass_through) {
+                return Err(FuseError::STALE);
+            }
             let file = OpenFile::new(self.opener(grip, opening, false), node.clone(), state.resizings);
             state.files.push(file.opener.clone());
             state.looked_up = Instant::now();
@@ -210,10 +215,11 @@ impl Tree {
         &self,
         tenant: &Arc<Tenant>,
         node: &Node,
-        access: OpenAccess,
+        opening: Opening,
         pins: bool,
         retry: Option<&Option<Reservation>>,
     ) -> Result<(Grip, Base)> {
+        let access = opening.access;
         if !access.write
             && retry.is_none()
             && let Some(opened) = self.open_from_memory(tenant, node).await?
@@ -224,7 +230,8 @@ impl Tree {
         let newest = if pins && !self.is_transaction {
             self.open_newest_pinned(tenant, node, access).await
         } else {
-            let step = |path: &FsPath| [self.open_step(path, access), vec![stat_op(path)]].concat();
+            let size_use = self.use_of_size_at_open(node, opening);
+            let step = |path: &FsPath| [self.open_step(path, access), size_use.clone(), vec![stat_op(path)]].concat();
             self.run_on(&tenant.files, tenant, node, step).await.and_then(|(_, answered)| {
                 let answers = answers_of(answered)?;
                 let grip = self.grip_from(tenant, node.inode, &answers)?;
@@ -382,7 +389,7 @@ impl Tree {
         Ok(file)
     }
 
-    fn opener(&self, grip: Grip, Opening { access, appends, process }: Opening, is_maker: bool) -> Opener {
+    fn opener(&self, grip: Grip, Opening { access, appends, process, .. }: Opening, is_maker: bool) -> Opener {
         let handle = FileHandle(self.tick());
         Opener {
             handle,
@@ -403,7 +410,7 @@ impl Tree {
         if file.appends && !self.is_transaction {
             self.door.introduce();
         }
-        self.note_followers(&file.node);
+        self.note_followers(file);
         self.open_files.lock().insert(file.handle, file.clone());
         if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
             self.nodes.lock().keep(file.node.number);
@@ -501,7 +508,7 @@ impl Tree {
             if state.has_layers() {
                 state.diverge();
             }
-            (state.sealed, state.open) = Default::default();
+            (state.sealed, state.open, state.shared_pages) = Default::default();
             drop(state);
             if active.remove(&node.number).is_some() {
                 self.give_back(node);

@@ -1,6 +1,6 @@
 //! What we know of the kernel's pages of one node. [`pages`](crate::pages) says how that is used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -16,6 +16,8 @@ pub struct Pages {
     pub droppers: usize,
     /// The `READ`s that wait, by offset and tick, each with its end and a way to have it answered at once.
     pub held: BTreeMap<(u64, u64), (u64, oneshot::Sender<()>)>,
+    /// The ticks of the `READ`s and write-backs that have yet to be answered. A purge waits at their pages.
+    pub under_way: BTreeSet<u64>,
     /// What has been answered during this purge, and is not yet known to have been dropped again.
     pub answered: RangeSet<u64>,
     /// While the pages of an earlier version are being dropped: the ranges that have been read from this one.

@@ -23,6 +23,7 @@ use crate::fault::{FuseError, Result};
 use crate::live::Occasion;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::processes::uninterruptible_sleep_of;
 use crate::state::State;
 use crate::tree::Tree;
 
@@ -30,6 +31,9 @@ use crate::tree::Tree;
 /// the purge may only have been slow.
 const STALL_TIMES: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(64);
 const LOOK_GAP: Duration = Duration::from_millis(1);
+/// A purge is taken to wait for a write's own page once it has slept through so many such times, between which every other
+/// request for the node's pages has been answered.
+const SLEEP_LOOKS: (usize, Duration) = (5, Duration::from_millis(50));
 const SIZE_LOOK_GAPS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
 
 /// While it lasts a node gets no page.
@@ -38,6 +42,15 @@ pub struct Emptied<'n>(&'n Node);
 impl Drop for Emptied<'_> {
     fn drop(&mut self) {
         self.0.state.lock().pages.droppers -= 1;
+    }
+}
+
+/// While it lasts a request counts as [under way](crate::page_notes::Pages::under_way).
+pub struct Paging(Arc<Node>, u64);
+
+impl Drop for Paging {
+    fn drop(&mut self) {
+        self.0.state.lock().pages.under_way.remove(&self.1);
     }
 }
 
@@ -54,6 +67,52 @@ impl State {
 }
 
 impl Tree {
+    /// Keep it until the `READ` or write-back has been answered.
+    pub fn begin_paging(&self, node: &Arc<Node>) -> Paging {
+        let tick = self.tick();
+        node.state.lock().pages.under_way.insert(tick);
+        Paging(node.clone(), tick)
+    }
+
+    /// For a `write` that has yet to be answered: drops every page that could show outdated bytes once it is.
+    ///
+    /// If the kernel lacked the write's last page, the write keeps that locked, and nobody can read it. The purge then stops
+    /// there, having passed the write's other pages. So we wait until it ends or is seen to sleep, however slow the machine is.
+    pub async fn purge_for_write(&self, node: &Node) {
+        let number = self.tick();
+        let is_needless = async {
+            while node.state.lock().has_outdated_pages_to_show() {
+                sleep(LOOK_GAP).await;
+            }
+        };
+        let is_stopped = async {
+            while !self.waits_for_a_write(node, number).await {
+                sleep(LOOK_GAP).await;
+            }
+        };
+        tokio::select! {
+            Ok(()) = self.door.purge_as(node, number) => {}
+            () = is_needless => {}
+            _ = timeout(self.timeout, is_stopped) => {}
+        }
+    }
+
+    async fn waits_for_a_write(&self, node: &Node, purge: u64) -> bool {
+        let sleep_now = || uninterruptible_sleep_of(self.door.purger(purge)?);
+        let Some(first) = sleep_now() else { return false };
+        for _ in 0..SLEEP_LOOKS.0 {
+            let now = self.tick();
+            while node.state.lock().pages.under_way.first().is_some_and(|&tick| tick < now) {
+                sleep(LOOK_GAP).await;
+            }
+            sleep(SLEEP_LOOKS.1).await;
+            if sleep_now() != Some(first) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Call this before a `READ` is answered. One that `is_direct` fills no page.
     pub async fn await_right_to_read(
         self: &Arc<Self>,

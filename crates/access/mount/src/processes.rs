@@ -29,6 +29,12 @@ impl KernelFile {
         device == (0, self.device) && number.wrapping_sub(self.first_number) < VERSIONS_MAX
     }
 
+    /// Whether it is the process's stdout or stderr. It may block.
+    pub fn is_output_of(self, process: u32) -> bool {
+        let mut outputs = [1, 2].into_iter().filter_map(|number| Descriptor { process, number }.file());
+        outputs.any(|(device, number)| self.is(device, number))
+    }
+
     /// The process's descriptors of it. It may block.
     pub fn descriptors_in(self, process: u32) -> Vec<Descriptor> {
         descriptors_of(process).filter(|&(_, device, number)| self.is(device, number)).map(|it| it.0).collect()
@@ -44,9 +50,7 @@ pub fn first_open_in(process: u32, files: &[KernelFile]) -> Option<usize> {
 fn descriptors_of(process: u32) -> impl Iterator<Item = (Descriptor, (u32, u32), u64)> {
     numbers_in(&format!("/proc/{process}/fd")).into_iter().filter_map(move |number| {
         let descriptor = Descriptor { process, number };
-        // With this flag the kernel asks no filesystem's server.
-        let stat = statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        Some((descriptor, (stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino))
+        descriptor.file().map(|(device, number)| (descriptor, device, number))
     })
 }
 
@@ -59,6 +63,13 @@ pub struct Descriptor {
 impl Descriptor {
     pub fn path(self) -> PathBuf {
         format!("/proc/{}/fd/{}", self.process, self.number).into()
+    }
+
+    /// Its file's device and number.
+    fn file(self) -> Option<((u32, u32), u64)> {
+        // With this flag the kernel asks no filesystem's server.
+        let stat = statx(CWD, self.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        Some(((stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino))
     }
 
     /// Whether it reads, and whether it writes.
@@ -94,6 +105,21 @@ pub fn has_exited(process: u32) -> bool {
 
 pub fn has_one_thread(process: u32) -> bool {
     status(process, ["Threads:"]) == Some([1])
+}
+
+/// If one of our own threads is asleep on a lock of the kernel's: how often it has slept, which tells this sleep from the next.
+pub fn uninterruptible_sleep_of(thread: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/self/task/{thread}/status")).ok()?;
+    let field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    field("State:")?.starts_with('D').then(|| field("voluntary_ctxt_switches:")?.parse().ok())?
+}
+
+/// For a thread that waits for a size. It is true too if we may not trace that thread.
+pub fn may_be_seeking(thread: u32) -> bool {
+    let Ok(call) = fs::read_to_string(format!("/proc/{thread}/syscall")) else { return true };
+    let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+    // One that is running gives no number, and one that has returned gives -1.
+    call.split(' ').next().and_then(|it| it.parse().ok()).is_some_and(|number| number >= 0 && !reads.contains(&number))
 }
 
 /// `None` for a thread outside our namespace.

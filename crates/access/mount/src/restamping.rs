@@ -5,6 +5,7 @@
 //! they had been renamed into place: programs record those, as Python does in each `.pyc`. Every ctime moves, for `tar -g`.
 
 use pactfs_types::op::{AttributeChange, Op, held_path};
+use pactfs_types::open_files::SizeUse;
 
 use crate::attributes::now_ns;
 use crate::stats::{last_stat, stat_op};
@@ -22,7 +23,8 @@ impl Tree {
         };
         let mut files = Vec::from_iter(made.into_iter().chain(older).map(|file| (None, held_path(file))));
         for some in files.chunks_mut(STEPS_AT_ONCE).filter(|_| since_ns.is_some()) {
-            let stats = tenant.files.run_steps(some.iter().map(|(_, path)| vec![stat_op(path)]).collect()).await?;
+            let step = |path| vec![Op::UseSizes(SizeUse::Unused { glimpsed_by: None }), stat_op(path)];
+            let stats = tenant.files.run_steps(some.iter().map(|(_, path)| step(path)).collect()).await?;
             for ((mtime_ns, _), stat) in some.iter_mut().zip(stats) {
                 let stat = stat.ok().and_then(|answers| last_stat(answers).ok());
                 *mtime_ns = stat.map(|it| it.mtime_ns).filter(|&ns| Some(ns) >= since_ns && ns <= now_ns());

@@ -18,6 +18,7 @@ use crate::fault::{FuseError, Result};
 use crate::layer::Layer;
 use crate::opener::Opener;
 use crate::page_notes::Pages;
+use crate::shared_pages::SharedPages;
 use crate::spill::Spill;
 use crate::tenants::Grip;
 
@@ -80,6 +81,8 @@ pub struct State {
     /// Until when it counts as having a writer, since a lookup has given it to one that has yet to open it.
     pub promised_until: Instant,
     pub pages: Pages,
+    /// If its open files have [those of other mounts](crate::shared_pages) instead.
+    pub shared_pages: Option<SharedPages>,
     /// Whether its readers are kept apart from this mount's appenders, as [`followers`](crate::followers).
     pub is_follower: bool,
     /// If so: the tick up to which it has this mount's edits, and whether one of those that it lacks is not an append.
@@ -94,6 +97,8 @@ pub struct State {
     pub is_shedding: bool,
     /// Meanwhile: the smaller size that it knows, until it may be told the true one.
     pub told_size: Option<u64>,
+    /// The threads that wait for the true one in a read or a seek.
+    pub size_askers: Vec<u32>,
     /// How many appends it has put at a wrong offset meanwhile, in all moves.
     pub displaced_appends: u64,
     /// The size before its last move.
@@ -142,6 +147,9 @@ pub struct State {
     pub is_told: bool,
     /// Whether a `close` has said so, which its program may not have checked.
     pub has_failed_a_close: bool,
+    /// In a transaction: the threads that have just looked it up, and whether its size may not [count as read](crate::blind_appends).
+    pub glimpsed_by: Vec<u32>,
+    pub is_size_unread: bool,
 }
 
 impl State {
@@ -165,6 +173,7 @@ impl State {
             is_shunned: false,
             promised_until: Instant::now(),
             pages: Pages::default(),
+            shared_pages: None,
             is_follower: false,
             caught_up_at: 0,
             owes_a_move: false,
@@ -173,6 +182,7 @@ impl State {
             moved_at: 0,
             is_shedding: false,
             told_size: None,
+            size_askers: Vec::new(),
             displaced_appends: 0,
             old_end: None,
             shifting_to: None,
@@ -197,6 +207,8 @@ impl State {
             has_refused_bytes: false,
             is_told: false,
             has_failed_a_close: false,
+            glimpsed_by: Vec::new(),
+            is_size_unread: false,
         }
     }
 
@@ -308,6 +320,10 @@ impl State {
             self.written_at = Some(Instant::now());
             self.note_used();
         }
+    }
+
+    pub fn is_promised(&self) -> bool {
+        self.promised_until > Instant::now()
     }
 
     pub fn note_used(&mut self) {

@@ -3,8 +3,8 @@
 //! The kernel names things by number and the cluster by path, so each step begins with an `Expect` that its path still leads
 //! to what is meant. What we remember of names can therefore be out of date, but never misdirect a change.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use crate::door::Door;
 use crate::fault::{FuseError, Result};
 use crate::fences::Fences;
+use crate::from_memory::Openings;
 use crate::layer::Buffers;
 use crate::log_copies::LogCopies;
 use crate::losses::Losses;
@@ -28,6 +29,7 @@ use crate::own_folders::OwnFolders;
 use crate::parking::Parking;
 use crate::paths::{PathLocks, lock_paths};
 use crate::read_ahead::ReadAheadBudget;
+use crate::shared_pages::Sharing;
 use crate::site_links::SiteLinks;
 use crate::snapshots::{READ_ONLY, Snapshots, is_past};
 use crate::state::bare_stat;
@@ -42,6 +44,9 @@ pub struct Tree {
     pub is_transaction: bool,
     /// The group that its user's new files get, if it has one user and may ask.
     pub usual_group: Option<String>,
+    /// Its user, if it would [share pages](crate::shared_pages) with that user's other mounts; and what it has if the kernel can.
+    pub sharing_user: Option<String>,
+    pub sharing: OnceLock<Sharing>,
     pub timeout: Duration,
     pub nodes: Mutex<Nodes>,
     pub open_files: Mutex<FxHashMap<FileHandle, Arc<OpenFile>>>,
@@ -51,6 +56,7 @@ pub struct Tree {
     /// A node of each file whose lease we hold, kept likewise.
     pub leased: Mutex<FxHashMap<InodeId, Arc<Node>>>,
     pub changed_files: ChangedFiles,
+    pub openings: Openings,
     pub losses: Losses,
     pub lease_news: Arc<Notify>,
     /// When we last changed a folder's names, or a file's links. A transaction itself has one time for all of those.
@@ -79,19 +85,22 @@ pub struct Tree {
 
 impl Tree {
     pub async fn new(scope: Scope, door: Door, caching: Caching) -> pactfs_types::Result<Self> {
-        let (root, timeout) = match &scope {
-            Scope::Everyday(client) => (client.stat(&FsPath::root()).await?, client.timeout()),
-            Scope::Transaction(files) => (files.stat(&FsPath::root()).await?, Options::default().timeout),
+        let top = FsPath::root();
+        let (root, user, timeout) = match &scope {
+            Scope::Everyday(client) => {
+                let (root, user) = tokio::try_join!(client.stat(&top), client.whoami())?;
+                (root, Some(user), client.timeout())
+            }
+            Scope::Transaction(files) => (files.stat(&top).await?, files.user().await?, Options::default().timeout),
             // Only a user can ask.
-            Scope::AllUsers(client) => (bare_stat(InodeId::ROOT, Kind::Dir, 0, 0), client.timeout()),
-        };
-        let user = match &scope {
-            Scope::Everyday(client) => Some(client.whoami().await?),
-            Scope::Transaction(files) => files.user().await?,
-            Scope::AllUsers(_) => None,
+            Scope::AllUsers(client) => (bare_stat(InodeId::ROOT, Kind::Dir, 0, 0), None, client.timeout()),
         };
         Ok(Self {
-            usual_group: user.map(|user| user.primary_group().to_owned()),
+            usual_group: user.as_ref().map(|user| user.primary_group().to_owned()),
+            sharing_user: user
+                .filter(|_| caching.shared_pieces && matches!(scope, Scope::Everyday(_)))
+                .map(|it| it.name),
+            sharing: OnceLock::new(),
             is_transaction: matches!(scope, Scope::Transaction(_)),
             tenants: Tenants::new(scope, caching),
             timeout,
@@ -101,6 +110,7 @@ impl Tree {
             active: Mutex::default(),
             leased: Mutex::default(),
             changed_files: ChangedFiles::default(),
+            openings: Openings::default(),
             losses: Losses::default(),
             lease_news: Arc::default(),
             naming_times: Mutex::default(),

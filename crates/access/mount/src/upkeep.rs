@@ -20,6 +20,7 @@ impl Tree {
             let this = this.upgrade()?;
             this.threads.forget_old();
             this.nodes.lock().forget_old_notes();
+            let pins_small_files = this.openings.end_burst_if_due();
             for node in this.active_nodes() {
                 let (is_old, is_waiting) = {
                     let state = node.state.lock();
@@ -32,7 +33,9 @@ impl Tree {
                     this.drain_soon(&node, is_old);
                 } else {
                     this.tidy(&node);
-                    this.look_again_if_due(&node);
+                    if pins_small_files || !node.state.lock().is_only_in_memory() {
+                        this.look_again_if_due(&node);
+                    }
                 }
             }
         }
@@ -40,7 +43,7 @@ impl Tree {
 
     /// Lets a transaction's commands see all that has been written. Failures are left for the writers to hear of.
     pub async fn settle(self: &Arc<Self>) {
-        self.own_folders.end();
+        self.own_folders.end().await;
         let settle = async |node: Arc<Node>| {
             // Its requests also come after the `RELEASE` of any file that has been closed.
             if node.state.lock().has_writers() {

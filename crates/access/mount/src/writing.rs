@@ -31,8 +31,6 @@ const BUFFERS_BYTES_MAX: usize = 256 << 20;
 const PRESSED_BYTES: usize = BUFFERS_BYTES_MAX / 4 * 3;
 /// The bound for one file. Its writers wait while it has more.
 const SEALED_MAX: usize = 2;
-/// How long an edit that has moved its node waits for the old pages to go.
-const SHEDDING_TIME_MAX: Duration = Duration::from_millis(250);
 const SEAL_LOOK_GAP: Duration = Duration::from_millis(1);
 /// Between tries to park layers on a disk that has had no room.
 const PARKING_GAP: Duration = Duration::from_secs(1);
@@ -69,14 +67,10 @@ impl Tree {
         let written = if let Edit::Write { offset, data, .. } = &edit { Some((*offset, data.clone())) } else { None };
         let (appends, mut secured) = (matches!(edit, Edit::Write { appends: true, .. }), Secured::default());
         let mut edited = self.edit_in_order(file, edit, &mut secured).await;
-        let (has_moved, began) = (std::mem::take(&mut secured).shedding.is_some(), Instant::now());
+        let has_moved = std::mem::take(&mut secured).shedding.is_some();
         // So that its program reads back the new version, and nobody reads an append where the kernel has wrongly put it.
-        // The door may be waiting for a page that this very write has locked.
-        while (has_moved || appends)
-            && file.node.state.lock().has_outdated_pages_to_show()
-            && began.elapsed() < SHEDDING_TIME_MAX
-        {
-            tokio::time::sleep(SEAL_LOOK_GAP).await;
+        if (has_moved || appends) && file.node.state.lock().has_outdated_pages_to_show() {
+            Box::pin(self.purge_for_write(&file.node)).await;
         }
         if let (Ok(()), Some((offset, data))) = (edited, &written) {
             if appends && file.node.state.lock().is_private {

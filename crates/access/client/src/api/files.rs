@@ -153,6 +153,15 @@ impl Files {
         self.0.run_at_once(step).await
     }
 
+    /// As [`Self::run`], for a step of a few operations that is known to succeed. A transaction's owner does not wait for it. Later
+    /// steps see its effect, and if it fails after all the transaction does not commit.
+    pub async fn defer(&self, step: Step) -> Result<()> {
+        match &self.0 {
+            Backend::Owned(owner, _) => owner.driver.defer(step).await,
+            _ => self.run(step).await.map(drop),
+        }
+    }
+
     /// Runs several steps in order in one request. Each succeeds or fails by itself.
     pub async fn run_steps(&self, steps: Vec<Step>) -> Result<Vec<StepResult>> {
         self.0.run(steps).await

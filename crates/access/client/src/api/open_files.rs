@@ -124,9 +124,9 @@ impl LockHolder {
         self.ask(handle, vec![lock], true, false).await
     }
 
-    /// Waits in the queue for this lock until it is worth asking again, which is within a second.
-    pub async fn await_turn(&self, handle: &FsPath, lock: Lock) -> Result<()> {
-        self.ask(handle, vec![lock], true, true).await.map(drop)
+    /// Waits in the queue for this lock for up to a second. Returns whether it is now free for this holder.
+    pub async fn await_turn(&self, handle: &FsPath, lock: Lock) -> Result<bool> {
+        self.ask(handle, vec![lock], true, true).await.map(|in_the_way| in_the_way.is_none())
     }
 
     async fn ask(&self, handle: &FsPath, locks: Vec<Lock>, is_test: bool, waits: bool) -> Result<Option<Lock>> {

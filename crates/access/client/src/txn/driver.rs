@@ -42,6 +42,10 @@ pub type CommitCheck = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + S
 const SHARED_OPS_MAX: usize = 64;
 /// The most deferred steps, of a few operations each, that may wait for a request to travel with.
 const UNSENT_STEPS_MAX: usize = 96;
+/// The steps that a caller [vouches for](Driver::defer) are sent once so many wait, and it waits itself once so many more do.
+const VOUCHED_STEPS: std::ops::Range<usize> = 32..2048;
+/// The most deferred steps in one request, but for those that are coalesced.
+const REQUEST_DEFERRED_MAX: usize = 256;
 const REQUEST_BYTES_MAX: usize = 48 << 20;
 /// The rest is for the grant, and for steps that were reported done.
 const REQUEST_VALUES_MAX: usize = wire::USER_VALUES_MAX - (16 << 10);
@@ -237,6 +241,15 @@ impl Driver {
 
     /// The steps of all callers run in the order in which this returns to them.
     pub async fn queue(self: &Arc<Self>, pending_steps: Vec<PendingStep>) -> Result<Queued> {
+        self.queue_as(pending_steps, false).await
+    }
+
+    /// For a step of a few operations that the caller knows to succeed. If it fails after all, so does the transaction.
+    pub async fn defer(self: &Arc<Self>, step: Step) -> Result<()> {
+        self.results(self.queue_as(vec![step.into()], true).await?).await?.pop().ok_or_else(unexpected)?.map(drop)
+    }
+
+    async fn queue_as(self: &Arc<Self>, pending_steps: Vec<PendingStep>, is_vouched_for: bool) -> Result<Queued> {
         check_size(&pending_steps, REQUEST_VALUES_MAX)?;
         self.check_snapshots(&pending_steps, false)?;
         let room = self.blocks.room_for(&pending_steps).await;
@@ -248,10 +261,15 @@ impl Driver {
             state.has_begun = true;
             state.footprint.note(&steps);
             let prediction = state.deferred.predict(&steps);
-            state.footprint.count(&steps, matches!(prediction, Prediction::Certain));
-            if matches!(prediction, Prediction::Certain) && state.queue.len() < UNSENT_STEPS_MAX {
+            let is_certain = matches!(prediction, Prediction::Certain);
+            state.footprint.count(&steps, is_certain);
+            let queued = state.queue.len();
+            if (is_certain && queued < UNSENT_STEPS_MAX) || (is_vouched_for && queued < VOUCHED_STEPS.end) {
                 _ = answer.send(Ok(steps.iter().map(|step| Ok(vec![Answer::Done; step.len()])).collect()));
                 state.queue.push_back(QueuedSteps { steps, answer: None });
+                if is_vouched_for && queued >= VOUCHED_STEPS.start {
+                    self.wake(&mut state);
+                }
             } else {
                 state.queue.push_back(QueuedSteps { steps, answer: Some(answer) });
                 self.wake(&mut state);

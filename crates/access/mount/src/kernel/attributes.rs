@@ -54,6 +54,10 @@ impl KernelRequests {
         if self.tree.door.is_visitor(request.thread) {
             return Ok(self.attributes(&self.kernels_stat(&node)));
         }
+        if self.tree.is_transaction && !self.tree.note_size_asked(&node, request.thread, handle.is_some()).await? {
+            return Ok(self.attributes(&self.kernels_stat(&node)));
+        }
+        self.tree.pin_if_followed(&node);
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
         self.tree.catch_up_with_own_mount(&node, Some(request.thread), handle.is_some()).await;
@@ -65,7 +69,8 @@ impl KernelRequests {
             self.tree.refresh(self.caller(request), &node).await?;
         }
         node.check_may_be_followed(handle, request.thread)?;
-        let size = node.size_when_grown(if handle.is_some() { DOOR_TIME_MAX } else { self.tree.timeout }).await;
+        let time = if handle.is_some() { DOOR_TIME_MAX } else { self.tree.timeout };
+        let size = node.size_when_grown(time, handle.map(|_| request.thread)).await;
         let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
         Ok(self.attributes(&Stat { size, ..stat }))
     }

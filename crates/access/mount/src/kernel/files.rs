@@ -9,7 +9,7 @@ use nix::libc::{O_ACCMODE, O_APPEND, O_EXCL, O_NONBLOCK, O_RDONLY, O_TRUNC, O_WR
 use pactfs_types::op::{Kind, Rights};
 use pactfs_types::open_files::{LockKind, OpenAccess};
 
-use super::{KernelEntry, KernelRequests, OPENED};
+use super::{KernelEntry, KernelRequests, OPENED, Opened};
 use crate::call::Call;
 use crate::door::DOOR_HANDLE;
 use crate::fault::{self, FuseError};
@@ -93,14 +93,14 @@ impl KernelRequests {
         Ok(file)
     }
 
-    pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, FopenFlags)> {
+    pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, Opened)> {
         if is_past(ino.0) {
-            return Ok((self.open_past(request, ino, flags).await?, OPENED | FopenFlags::FOPEN_NOFLUSH));
+            return Ok((self.open_past(request, ino, flags).await?, Opened::As(OPENED | FopenFlags::FOPEN_NOFLUSH)));
         }
         let (tree, thread) = (&self.tree, request.thread);
         if tree.door.is_visitor(thread) {
             let keeps = if tree.door.drops_pages(thread) { FopenFlags::empty() } else { FopenFlags::FOPEN_KEEP_CACHE };
-            return Ok((DOOR_HANDLE, keeps | FopenFlags::FOPEN_NOFLUSH));
+            return Ok((DOOR_HANDLE, Opened::As(keeps | FopenFlags::FOPEN_NOFLUSH)));
         }
         let (tenant, node) = (self.caller(request).await?, tree.node(ino)?);
         // The kernel only sees to it that somebody may run it.
@@ -108,7 +108,7 @@ impl KernelRequests {
             let rights = Rights { execute: true, ..Rights::default() };
             self.answer(request, tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         }
-        let opening = opening(request, flags);
+        let opening = Opening { may_pass_through: true, ..opening(request, flags) };
         let retry = tree.threads.end_path(thread);
         let is_as_tail = flags.0 & (O_ACCMODE | O_NONBLOCK) == O_RDONLY | O_NONBLOCK;
         if is_as_tail && opening.process.is_some_and(|process| tree.alerts_follower(&node, process)) {
@@ -121,7 +121,7 @@ impl KernelRequests {
             tree.threads.note_opened(thread, file.handle);
         }
         tree.note_if_log(&file.node, flags);
-        Ok((file.handle, OPENED))
+        Ok((file.handle, tree.backing_of(&file).await.map_or(Opened::As(OPENED), Opened::Through)))
     }
 
     async fn open_past(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> fault::Result<FileHandle> {
@@ -221,5 +221,9 @@ fn second_try(opening: Opening) -> Try {
 fn opening(request: &Call, flags: OpenFlags) -> Opening {
     let mode = flags.0 & O_ACCMODE;
     let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY };
-    Opening { access, appends: flags.0 & O_APPEND != 0, process: process_of(request.thread) }
+    Opening {
+        thread: request.thread,
+        process: process_of(request.thread),
+        ..Opening::of(access, flags.0 & O_APPEND != 0)
+    }
 }

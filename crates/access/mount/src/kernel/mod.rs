@@ -12,11 +12,13 @@ mod names;
 
 use std::ffi::OsStr;
 use std::io;
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::asynchronous::Result;
 use fuser::{Errno, FileAttr, FopenFlags, INodeNo, InitFlags, KernelConfig};
+use nix::unistd::Uid;
 use pactfs_types::op::{Kind, Stat};
 
 use crate::attributes::{OwnerIds, ShownOwners, TRANSFER_BYTES};
@@ -26,6 +28,7 @@ use crate::listings::Listings;
 use crate::nodes::{Link, Name, Node, usual_number};
 use crate::open_file::OpenFile;
 use crate::read_ahead::KERNEL_AHEAD_BYTES;
+use crate::shared_pages::{Backing, Sharing};
 use crate::tenants::{Tenant, Tenants};
 use crate::threads::Try;
 use crate::tree::Tree;
@@ -40,6 +43,11 @@ pub struct KernelEntry {
     pub stat_time: Duration,
     pub name_time: Duration,
     pub attributes: FileAttr,
+}
+
+pub enum Opened {
+    As(FopenFlags),
+    Through(Arc<Backing>),
 }
 
 pub struct KernelRequests {
@@ -134,7 +142,13 @@ impl KernelRequests {
         Ok(result.inspect_err(|_| file.node.state.lock().is_told = true)?)
     }
 
-    pub fn init(&self, config: &mut KernelConfig) -> io::Result<()> {
+    pub fn init(&self, config: &mut KernelConfig, device: &Arc<OnceLock<OwnedFd>>) -> io::Result<()> {
+        if let Some(user) = self.tree.sharing_user.clone().filter(|_| Uid::effective().is_root())
+            && config.add_capabilities(InitFlags::FUSE_PASSTHROUGH).is_ok()
+            && config.set_max_stack_depth(1).is_ok()
+        {
+            _ = self.tree.sharing.set(Sharing { user, device: device.clone() });
+        }
         let needs = InitFlags::FUSE_EXPLICIT_INVAL_DATA | InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
         // A default ACL overrides the umask, so the coordinator applies that.
         let needs = needs | InitFlags::FUSE_DONT_MASK;

@@ -212,7 +212,7 @@ impl Trace {
                 Access::new(Action::Inspect)
             }
             Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
-            Op::Confine { .. } | Op::Umask(_) => Access::new(Action::Inspect),
+            Op::Confine { .. } | Op::Umask(_) | Op::UseSizes(_) => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
             Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
             Op::Write { path, .. }

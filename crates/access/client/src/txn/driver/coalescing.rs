@@ -62,7 +62,7 @@ fn placed(mut offset: u64, pieces: &[Piece]) -> impl Iterator<Item = (u64, Piece
 
 impl QueuedSteps {
     /// The `HasRead` or the `Write`, if it is a deferred step that does no more than that.
-    fn movable_op(&self) -> Option<&Op> {
+    pub(super) fn movable_op(&self) -> Option<&Op> {
         let [step]: &[Step; 1] = self.steps[..].try_into().ok().filter(|_| self.answer.is_none())?;
         let is_movable = matches!(step[..], [Op::HasRead { .. }]) || file_patched_by(step).is_some();
         step.last().filter(|_| is_movable)

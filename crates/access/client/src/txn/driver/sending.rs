@@ -9,7 +9,7 @@ use pactfs_types::{Error, ErrorKind, Result};
 
 use super::Driver;
 use super::coalescing::coalesce;
-use super::{LAST_ABORT_TIME, QueuedSteps, SHARED_OPS_MAX, State, TxnPhase};
+use super::{LAST_ABORT_TIME, QueuedSteps, REQUEST_DEFERRED_MAX, SHARED_OPS_MAX, State, TxnPhase};
 use crate::link::errors::unexpected;
 use crate::txn::request_log::{ExecuteFailure, ExecuteReply, LoggedRequest, RequestLog};
 
@@ -181,10 +181,11 @@ impl State {
         if self.queue.is_empty() {
             return None;
         }
-        let mut ops = 0;
+        let (mut ops, mut deferred) = (0, 0);
         let sharing = self.queue.iter().take_while(|caller| {
             ops += caller.answer.as_ref().map_or(0, |_| caller.steps.iter().map(Vec::len).sum());
-            ops <= SHARED_OPS_MAX
+            deferred += usize::from(caller.answer.is_none() && caller.movable_op().is_none());
+            ops <= SHARED_OPS_MAX && deferred <= REQUEST_DEFERRED_MAX
         });
         let count = sharing.count().max(1);
         Some(NextRequest::Run(coalesce(self.queue.drain(..count))))

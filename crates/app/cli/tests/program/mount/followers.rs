@@ -1,6 +1,8 @@
 //! Readers of a log that their own mount appends to.
 
-use super::said_on_two_mounts;
+use pactfs_types::Role;
+
+use super::{Mounted, cluster, python, said_on_two_mounts};
 
 #[test]
 fn they_read_the_log_as_it_is_saved_though_both_mounts_append() {
@@ -66,4 +68,50 @@ fn they_reach_the_end_beside_an_appender_that_never_pauses() {
             writer.kill(), writer.wait()"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "True True True\n");
+}
+
+/// The kernel puts the append over another mount's. The purge of those pages is held up by a read that waits for datanodes.
+#[test]
+fn beside_a_writer_in_place_they_see_no_displaced_append_however_late_its_pages_go() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let mounted = [Mounted::new(&cluster, "here"), Mounted::new(&cluster, "there")];
+    // A smaller file would be read whole as it is opened.
+    cluster.put("/f", &vec![b'0'; 5 << 20]);
+    let program = r#"
+        import signal
+        there, *datanodes = map(int, sys.argv[1:])
+        seen = []
+        # If a call has not reached the mount by then, there is only no race.
+        def start(call, *arguments):
+            (thread := threading.Thread(target=call, args=arguments)).start(), thread.join(0.3)
+            return thread
+        reader, writer, log = (os.open("here/f", it) for it in (os.O_RDONLY, os.O_RDWR, os.O_WRONLY | os.O_APPEND))
+        other = os.open("there/f", os.O_RDWR)
+        os.pwrite(other, b"t" * 8192, 5 << 20), os.fsync(other)
+        try:
+            [os.kill(it, signal.SIGSTOP) for it in (there, *datanodes)]
+            appending = start(os.write, log, b"h" * 8192)
+            reading = start(os.pread, reader, 1, 0)
+            os.kill(there, signal.SIGCONT)
+            appending.join(2)
+            early = start(lambda: seen.append(os.pread(reader, 8192, 5 << 20))) if not appending.is_alive() else reading
+        finally:
+            [os.kill(it, signal.SIGCONT) for it in (there, *datanodes)]
+        appending.join(), reading.join(), early.join()
+        print(set(b"".join(seen) + os.pread(reader, 8192, 5 << 20)) == set(b"t"), os.pread(reader, 9000, (5 << 20) + 8192) == b"h" * 8192)"#;
+    let datanodes = cluster.ps().into_iter().filter(|node| node.role == Role::Datanode);
+    let datanodes = Vec::from_iter(datanodes.map(|node| node.pid.unwrap().to_string())).join(" ");
+    let said = cluster.sh(&format!("{} {} {datanodes}", python(&cluster, program), mounted[1].process.id()));
+    assert_eq!(said, "True True\n");
+}
+
+#[test]
+fn one_that_has_outlasted_its_mounts_writers_keeps_its_version_from_later_ones() {
+    let program = r#"
+        reader = os.open("here/f", os.O_RDONLY)
+        os.close(os.open("here/f", os.O_WRONLY | os.O_APPEND))
+        sh("printf X | pactfs write --offset 0 /f; printf Y 1<> here/f")
+        print(os.pread(reader, 9, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'0'\n");
 }

@@ -293,3 +293,24 @@ fn mounts_get_a_lock_in_the_order_in_which_they_asked() {
         print(*order)"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "1 2 3 4 5\n");
 }
+
+/// The calls are SQLite's: a writer has its reserved byte, and another connection is refused that and starts again.
+#[test]
+fn sqlites_retry_waits_for_the_lock_that_it_was_refused_but_not_behind_an_idle_holder() {
+    let program = r#"
+        PENDING, RESERVED = 1 << 30, (1 << 30) + 1
+        def lock(file, how, byte):
+            return attempt(fcntl.lockf, file, how | fcntl.LOCK_NB, 1, byte)
+        holder, other = os.open("here/f", os.O_RDWR), os.open("there/f", os.O_RDWR)
+        lock(holder, fcntl.LOCK_EX, RESERVED)
+        def retry_seconds():
+            began = time.monotonic()
+            assert lock(other, fcntl.LOCK_EX, RESERVED) == "EAGAIN" and lock(other, fcntl.LOCK_SH, PENDING) is None
+            fcntl.lockf(other, fcntl.LOCK_UN, 1, PENDING)
+            return time.monotonic() - began
+        print(retry_seconds() >= 2)
+        fcntl.lockf(holder, fcntl.LOCK_UN, 1, RESERVED)
+        print(lock(other, fcntl.LOCK_EX, RESERVED))"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "True\nNone\n");
+}

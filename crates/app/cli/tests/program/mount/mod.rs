@@ -25,6 +25,7 @@ mod open_files;
 mod posix;
 mod races;
 mod recalls;
+mod shared_pages;
 mod shared_transaction;
 mod slow_moves;
 mod slurm;
@@ -136,7 +137,9 @@ impl Mounted {
 
 impl Drop for Mounted {
     fn drop(&mut self) {
-        if self.process.try_wait().unwrap().is_none() {
+        if let Some(status) = self.process.try_wait().unwrap() {
+            eprintln!("the mount on {} had ended with {status}", self.folder.display());
+        } else {
             self.signal(Signal::TERM);
             self.signal(Signal::CONT);
             self.process.wait().unwrap();

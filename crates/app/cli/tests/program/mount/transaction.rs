@@ -151,3 +151,66 @@ fn files_that_are_written_side_by_side_get_one_block_each_and_can_be_read_meanwh
     cluster.sh(&format!("pactfs run --mount -- {}; pactfs cat /7 | cmp - expected", super::python(&cluster, program)));
     assert_eq!(cluster.json("df")["blocks"], 300);
 }
+
+#[test]
+fn appends_conflict_only_if_the_program_has_read_the_file_or_asked_its_size() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let open = "import os; log = os.open('log', os.O_WRONLY | os.O_APPEND)";
+    for (work, conflicts) in [
+        ("echo 1 >> log", false),
+        ("echo -n 1 >> log; /bin/echo >> log", false),
+        ("exec 3>> log; echo -n 1 >> log; echo >&3", false),
+        (&format!("python3 -Ic \"{open}; os.write(log, b'1' + bytes([10]))\""), false),
+        (&format!("python3 -Ic \"{open}; os.fstat(log); os.write(log, b'1')\""), true),
+        (&format!("python3 -Ic \"{open}; os.write(log, b'1'); os.lseek(log, 0, 2)\""), true),
+        ("test -s log; echo 1 >> log", true),
+        ("{ test -s log; echo 1 >> /dev/stdout; } >> log", true),
+        ("echo 1 >> log; cat log > /dev/null", true),
+        ("exec 3>> log; cat /proc/self/fd/3 > /dev/null; echo 1 >&3", true),
+    ] {
+        cluster.put("/log", b"0\n");
+        let script = format!("cd $PACTFS_MOUNT; {work}; cd /; echo rival | PACTFS_TXN= pactfs write --append /log");
+        std::fs::write(cluster.scratch().join("script"), script).unwrap();
+        let ran = cluster.try_sh("pactfs run --mount -- bash -e $PWD/script");
+        assert_eq!(cluster.sh("pactfs cat /log"), if conflicts { "0\nrival\n" } else { "0\nrival\n1\n" }, "{work}");
+        if conflicts {
+            ran.failed(1, "conflict on /log");
+        }
+    }
+}
+
+/// Nothing that is made in its own folders waits for an answer, so the namenodes can be stopped meanwhile.
+#[test]
+fn files_are_made_in_its_own_folders_with_no_request_and_are_as_foretold() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let program = r#"
+        import signal
+        os.chdir(os.environ["PACTFS_MOUNT"]), os.mkdir("top"), os.chdir("top")
+        def make(folder):
+            os.mkdir(folder)
+            for name in "abc":
+                file = os.open(f"{folder}/{name}", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+                os.write(file, name.encode()), os.fchmod(file, 0o640), os.utime(file, (7, 7)), os.close(file)
+        make("first")
+        try:
+            [os.kill(int(node), signal.SIGSTOP) for node in sys.argv[1:]]
+            [make(folder) for folder in ("d", "d/e", "d/e/f")]
+        finally:
+            [os.kill(int(node), signal.SIGCONT) for node in sys.argv[1:]]
+        os.chmod("d/e", 0o500), os.chmod("d", 0o2755)
+        print(attempt(make, "d/e/closed"), attempt(os.mkdir, "d/a"))
+        make("d/passed"), os.symlink("a", "d/link"), make("d/after"), os.rename("d/after", "moved"), make("moved/g")
+        print(oct(os.stat("d/passed").st_mode), open("moved/g/c").read())
+        subprocess.run(["pactfs", "mkdir", "/top/first/by-command"], check=True)
+        print(attempt(os.mkdir, "first/by-command")), make("first/last")"#;
+    let namenodes = cluster.ps().into_iter().filter(|node| node.role == Role::Namenode);
+    let namenodes = Vec::from_iter(namenodes.map(|node| node.pid.unwrap().to_string())).join(" ");
+    cluster.sh("pactfs chmod 777 /");
+    let (key, program) = (cluster.add_user("ann", "lab"), super::python(&cluster, program));
+    let said =
+        cluster.sh(&format!("umask 022; PACTFS_CLUSTER={} pactfs run --mount -- {program} {namenodes}", key.display()));
+    assert_eq!(said, "EACCES EEXIST\n0o42755 c\nEEXIST\n");
+    let _mounted = super::Mounted::new(&cluster, "mount");
+    let files = cluster.sh("cd mount/top; find . -type f -printf '%m %Ts %s\\n' | uniq -c; cat d/e/f/*");
+    assert_eq!(files.trim_start(), "24 640 7 1\nabc");
+}

@@ -1,0 +1,69 @@
+//! Appends that do not conflict, on a transaction's mount.
+//!
+//! The kernel takes a file's size with each lookup, but tells a program only if that asks. So a lookup only *glimpses* the size,
+//! and if its thread goes on to open the file just to append, that read is [withdrawn](SizeUse). Any later question about the size
+//! counts as a read again.
+//!
+//! One question does not count: an `fstat` of the caller's own stdout or stderr, which the C library makes to choose a buffer.
+
+use pactfs_types::op::{Op, Step};
+use pactfs_types::open_files::SizeUse;
+
+use crate::fault::Result;
+use crate::nodes::Node;
+use crate::opener::Opening;
+use crate::processes::inspect;
+use crate::state::State;
+use crate::stats::stat_op;
+use crate::tree::Tree;
+
+/// The glimpses of further threads are not withdrawn.
+const THREADS_MAX: usize = 64;
+
+impl State {
+    /// Returns whether the thread has looked the node up, and done nothing with it since.
+    fn end_glimpse(&mut self, thread: u32) -> bool {
+        self.glimpsed_by.iter().position(|&it| it == thread).map(|place| self.glimpsed_by.remove(place)).is_some()
+    }
+}
+
+impl Tree {
+    /// What goes before a lookup's stat. A thread outside our namespace has no number.
+    pub fn glimpse(&self, thread: u32) -> Step {
+        Vec::from_iter((self.is_transaction && thread != 0).then_some(Op::UseSizes(SizeUse::Glimpsed { thread })))
+    }
+
+    pub fn note_glimpse(&self, node: &Node, thread: u32) {
+        if self.is_transaction {
+            let state = &mut *node.state.lock();
+            state.end_glimpse(thread);
+            state.glimpsed_by.truncate(THREADS_MAX - 1);
+            state.glimpsed_by.insert(0, thread);
+        }
+    }
+
+    /// What goes before an open's stat.
+    pub fn use_of_size_at_open(&self, node: &Node, opening: Opening) -> Step {
+        let glimpsed_by = Some(opening.thread).filter(|&thread| node.state.lock().end_glimpse(thread));
+        let is_blind = self.is_transaction && opening.appends && !opening.access.read;
+        node.state.lock().is_size_unread |= is_blind;
+        Vec::from_iter(is_blind.then_some(Op::UseSizes(SizeUse::Unused { glimpsed_by })))
+    }
+
+    /// Call this before the kernel is told a size that a program has asked for. Returns false if the question does not count, and
+    /// so must not be passed on to the cluster.
+    pub async fn note_size_asked(&self, node: &Node, thread: u32, is_by_handle: bool) -> Result<bool> {
+        let (is_by_path, grip) = {
+            let state = &mut *node.state.lock();
+            (state.end_glimpse(thread), state.files.first().filter(|_| state.is_size_unread).map(|it| it.grip.clone()))
+        };
+        let Some(grip) = grip else { return Ok(true) };
+        let shown = self.door.kernel_file(node.inode);
+        if !is_by_path && !is_by_handle && inspect(move || shown.is_output_of(thread)).await == Some(true) {
+            return Ok(false);
+        }
+        grip.tenant.files.run(vec![stat_op(&grip.path)]).await?;
+        node.state.lock().is_size_unread = false;
+        Ok(true)
+    }
+}

@@ -1,0 +1,140 @@
+//! One version of a file that scripts share. Any of them that has it open may fetch for the others, with its own pin and rights.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use pactfs_types::{Error, ErrorKind};
+use parking_lot::Mutex;
+
+use super::Backing;
+use crate::base::Base;
+use crate::fault::{FuseError, Result};
+use crate::read_ahead::{ReadAhead, ReadAheadBudget, ReadSource};
+use crate::tenants::Grip;
+use crate::tree::Tree;
+
+pub struct SharedVersion {
+    pub number: INodeNo,
+    pub size: u64,
+    readers: Mutex<Readers>,
+}
+
+#[derive(Default)]
+struct Readers {
+    sharers: Vec<Sharer>,
+    /// The open files on the hidden mount. A mapping keeps one of those, and none on its script's own mount.
+    handles: usize,
+    read_ahead: ReadAhead,
+}
+
+#[derive(Clone)]
+pub struct Sharer {
+    pub tree: Weak<Tree>,
+    pub grip: Grip,
+    pub base: Arc<Base>,
+    pub backing: Weak<Backing>,
+}
+
+impl Sharer {
+    fn tree(&self) -> Option<Arc<Tree>> {
+        self.tree.upgrade().filter(|tree| !tree.has_ended.load(Ordering::SeqCst))
+    }
+}
+
+impl SharedVersion {
+    pub fn new(number: INodeNo, size: u64) -> Self {
+        Self { number, size, readers: Mutex::default() }
+    }
+
+    pub fn add(&self, sharer: Sharer) {
+        let sharers = &mut self.readers.lock().sharers;
+        let replaced = sharers.iter().position(|it| it.tree.ptr_eq(&sharer.tree) && it.backing.strong_count() == 0);
+        replaced.into_iter().for_each(|place| drop(sharers.remove(place)));
+        sharers.push(sharer);
+    }
+
+    pub fn open(&self) {
+        self.readers.lock().handles += 1;
+    }
+
+    pub fn release(&self) {
+        self.readers.lock().handles -= 1;
+        self.forget_idle_sharers();
+    }
+
+    /// Lets go of their pins, and of what has been fetched ahead for nobody.
+    pub fn forget_idle_sharers(&self) {
+        let Readers { sharers, handles, read_ahead } = &mut *self.readers.lock();
+        sharers.retain(|it| it.tree.strong_count() > 0 && (*handles > 0 || it.backing.strong_count() > 0));
+        if *handles == 0 {
+            *read_ahead = ReadAhead::default();
+        }
+    }
+
+    /// If it fails, every sharer's mount has that on record before any program hears of it.
+    pub async fn read_for_kernel(self: Arc<Self>, range: Range<u64>, budget: &ReadAheadBudget) -> Result<Vec<Bytes>> {
+        let fetched = self.readers.lock().read_ahead.read(&self, range.clone(), budget);
+        let error = match fetched.await {
+            Ok(parts) => return Ok(parts),
+            // It may have been fetched ahead long ago, during an outage that is over.
+            Err(_) => match self.read(range.start..range.end.min(self.size)).await {
+                Ok(data) => return Ok(vec![data]),
+                Err(error) => error,
+            },
+        };
+        for tree in self.sharers().iter().filter_map(Sharer::tree) {
+            _ = tree.watch("read", async { Err::<(), _>(FuseError::from(trouble_from(&error))) }).await;
+        }
+        Err(FuseError::IO)
+    }
+
+    fn sharers(&self) -> Vec<Sharer> {
+        self.readers.lock().sharers.clone()
+    }
+
+    /// A pin ends with its session, and another can be had for as long as the file has these bytes.
+    async fn pin_again(&self, tree: &Tree, Sharer { grip, base, .. }: &Sharer) -> Option<Arc<Base>> {
+        let renewed = tree.pin(grip).await.ok()?.in_place_of(base)?;
+        let sharers = &mut self.readers.lock().sharers;
+        sharers.iter_mut().filter(|it| Arc::ptr_eq(&it.base, base)).for_each(|it| it.base = renewed.clone());
+        Some(renewed)
+    }
+}
+
+/// A refusal may have been meant for another script.
+fn trouble_from(error: &Error) -> Error {
+    if error.kind == ErrorKind::Corrupt { error.clone() } else { Error::unavailable(error.to_string()) }
+}
+
+impl ReadSource for SharedVersion {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
+        let (mut failure, mut tried) =
+            (Error::unavailable("every script that had the file open has ended"), Vec::new());
+        while let Some(sharer) = self.sharers().into_iter().find(|it| !tried.iter().any(|tree| it.tree.ptr_eq(tree))) {
+            tried.push(sharer.tree.clone());
+            let Some(tree) = sharer.tree() else { continue };
+            let mut read = sharer.base.read(range.clone()).await;
+            let is_everybodys = |error: &Error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unavailable);
+            if read.as_ref().is_err_and(|error| !is_everybodys(error))
+                && let Some(renewed) = self.pin_again(&tree, &sharer).await
+            {
+                read = renewed.read(range.clone()).await;
+            }
+            match read {
+                // The kernel would take a short read for the end of the file.
+                Ok(data) if data.len() as u64 == range.end.saturating_sub(range.start) => return Ok(data),
+                Ok(_) => return Err(Error::corrupt("a pinned file has become shorter")),
+                Err(error) if is_everybodys(&error) && sharer.tree().is_some() => return Err(error),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}
