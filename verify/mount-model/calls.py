@@ -248,6 +248,8 @@ class Caller:
         require_equal("a lock that nobody has", outcome(lambda: lock(handle.descriptor, is_flock, kind, waits=True)), None)
         file.note_move(handle)
         for other in covered if not file.is_removed() else ():
+            for companion in file.companions_of(other):
+                companion.may_show.add(file.content())
             other.may_show = {file.content()}
         rivals = [it for it in file.handles if it is not handle and it.writes]
         if rivals and not file.is_removed():

@@ -70,17 +70,18 @@ class File:
         sharing = self.sharing.get(writer.mount, [])
         sharing = sharing if writer in sharing else [writer]
         for handle in self.handles:
-            is_local = handle.mount == writer.mount
-            handle.owes_a_move |= is_local and not handle.writes and (not writer.appends or not new.startswith(old))
+            shares = handle in writer.companions
+            keeps_up = shares or (handle.mount == writer.mount and handle.follows_writers)
+            is_beside_live = any(it.is_live for it in self.companions_of(handle))
+            handle.owes_a_move |= keeps_up and not handle.writes and (not writer.appends or not new.startswith(old))
             if writer.appends and writer.is_outdated:
-                if is_local and handle.reads and handle.has_met_writer_in_place and not handle.is_live:
+                if shares and handle.reads and handle.has_met_writer_in_place and not is_beside_live:
                     handle.may_break_off = True
                     handle.allow_appended(new[len(old) :])
             elif handle in sharing:
                 handle.may_show = {new}
                 continue
-            is_beside_live = any(it.is_live and it.mount == handle.mount for it in self.handles)
-            if is_local or is_beside_live or handle.owes_a_move or any(map(new.startswith, handle.may_show)):
+            if keeps_up or is_beside_live or handle.owes_a_move or any(map(new.startswith, handle.may_show)):
                 handle.may_show.add(new)
             handle.is_outdated = True
         self.sharing = {} if writer.is_outdated else {writer.mount: sharing}
@@ -88,11 +89,21 @@ class File:
     def note_open(self, opener: "Handle") -> None:
         self.handles.append(opener)
         self.sharing.setdefault(opener.mount, []).append(opener)
-        local = [it for it in self.handles if it.mount == opener.mount]
-        for handle in local:
-            handle.has_met_writer_in_place |= any(it.writes and not it.appends for it in local)
+        local, content = [it for it in self.handles if it.mount == opener.mount], self.content()
+        writers = [it for it in local if it.writes]
+        met = [it for it in local if content in it.may_show or (it.writes and opener.writes)]
+        companions = set(met).union(*(it.companions for it in met))
+        for handle in companions:
+            handle.companions = companions
+            handle.has_met_writer_in_place |= any(it.writes and not it.appends for it in local if it in companions)
             if opener.writes:
-                handle.may_show.add(self.content())
+                handle.may_show.add(content)
+        for handle in local if writers else ():
+            is_not_older = any(map(content.startswith, handle.may_show)) or any(it.is_outdated for it in writers)
+            handle.follows_writers = is_not_older or handle.owes_a_move or (handle.follows_writers and writers != [opener])
+
+    def companions_of(self, handle: "Handle") -> list["Handle"]:
+        return [it for it in self.handles if it in handle.companions]
 
     def covered_by(self, locker: "Handle", is_flock: bool) -> list["Handle"]:
         """They are lockers from now on. One process has all the handles, so an `fcntl` lock covers every reader of its mount."""
@@ -105,10 +116,9 @@ class File:
         """A lock or a write has brought it up to date, with those of its mount that share its pages."""
         if not mover.is_outdated or self.is_removed():
             return
-        for handle in self.handles:
-            if handle.mount == mover.mount:
-                handle.may_show.add(self.content())
-                handle.is_outdated = True
+        for handle in self.companions_of(mover):
+            handle.may_show.add(self.content())
+            handle.is_outdated = True
         mover.may_show, mover.is_outdated, mover.may_break_off = {self.content()}, False, False
         self.sharing.pop(mover.mount, None)
 
@@ -125,7 +135,11 @@ class Handle:
     # Whether it may have been left with a version of its own. If so a locker's write in place may be refused.
     is_outdated: bool = False
     is_locker: bool = False
-    # Whether its mount has had the file open for writing in place. Only then may a reader share an appender's pages.
+    # Those that may share its pages, because they opened the same version, or are writers. It is one of them.
+    companions: set["Handle"] = field(default_factory=set)
+    # Whether its mount has its version open for writing. It then keeps up with that mount's edits, even with pages of its own.
+    follows_writers: bool = False
+    # Whether a companion has been a writer in place. Only then may a reader share an appender's pages.
     has_met_writer_in_place: bool = False
     # Whether its own mount has rewritten the file since it was last read. It may then go straight to the newest version.
     owes_a_move: bool = False
