@@ -256,6 +256,11 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [identity-stages](identity-stages.md) | Must `cat` be a process, and what else could shorten the night? |
 | [live-inode](live-inode.md) | How do writers on several mounts share a file, mappings included, and how do a log's readers keep clear of its appenders? |
 | [writing-through-a-mount](writing-through-a-mount.md) | How do slowly written files get coded, how does a transaction write thousands at once, and in what order are locks given? |
+| [cold-scripts](cold-scripts.md) | What does a script that imports pandas wait for on a cold worker, and what does it cost the coordinator? |
+| [deferred-creates](deferred-creates.md) | How does `tar x` in a transaction make files without waiting for the cluster? |
+| [blind-appends](blind-appends.md) | How can `echo >> log` not conflict, when the kernel reads every size? |
+| [sqlite-retries](sqlite-retries.md) | How are locks given in order to a program that never waits for one? |
+| [shared-pages](shared-pages.md) | How do scripts hold a reference in memory once, and each keep its own fence? |
 | [patch-rows](patch-rows.md) | How do scattered writes cost the sequencer one row, what does folding them cost afterwards, and what of a commit is done before the sequencer? |
 | [one-stream](one-stream.md) | How does a task come to cost the scheduler one message each way, and an idle worker almost none? |
 | [start-and-tail](start-and-tail.md) | What held up the night's first tasks, its reduces and its last tasks, and may a task that waits lend its slot after all? |

@@ -55,9 +55,9 @@ difference is within the noise there. It needs a quiet machine.
 
 ## What was not built
 
-- **Listing at members.** A machine's listings are about 25 requests and 0.4 MB, so 500 machines cost the coordinator 12,000 requests and 200 MB. A member's listing would still have to be validated there.
+- **Listing at members.** A machine's listings are about 25 requests and 0.4 MB, so 500 machines cost the coordinator 12,000 requests and 200 MB. A member's listing would still have to be validated there. The coordinator [keeps its listings](cold-scripts.md) instead.
 - **Memory that outlasts a failover.** It would spare those same 25 requests. Bytes do outlast one, since they are kept by version.
-- **Sharing the kernel's pages among scripts.** Twelve scripts that map one index of 50 GB still hold it twelve times. They fetch it once only if they read it within 256 MiB of one another.
+- **Sharing the kernel's pages among scripts.** Twelve scripts that map one index of 50 GB still hold it twelve times. They fetch it once only if they read it within 256 MiB of one another. It was [built later](shared-pages.md).
 - **Ending a successor's wait early**, once every holder has called. That needs each holder stored.
 
 ## What went wrong

@@ -24,7 +24,7 @@ The limit is still there: past 16 GiB of parked bytes, or a quarter of the free 
 ## Small files in `run --mount`
 
 `tar x` cost a lookup and a create for each file. As root it also set each mode, which first waited for the file's bytes to reach the datanodes. Now a folder that the transaction has made answers for missing names itself, and the mode does not wait. Under `strace`, a mode took 0.63 ms where the optimised build before had taken 0.88, and the whole of `tar x` was not measurably faster.
-The create is still a request. Deferring it needs the new inode's number in advance, and a command that shares the transaction could take that number. It needs a way to reserve numbers, which has not been built.
+The create is still a request. Deferring it needs the new inode's number in advance, and a command that shares the transaction could take that number. It needs a way to reserve numbers, which has not been built. [Later](deferred-creates.md) we did without one.
 
 ## Waiters for a lock
 
@@ -32,7 +32,7 @@ A mount that was refused asked again after up to 100 ms, so a newcomer was likel
 A strict queue would add deadlocks that Linux has not, as when the holder of a shared lock waits for another program that wants one behind a writer. So a waiter gives way only to earlier ones that could have their locks now.
 
 **That does nothing for SQLite**, which only tries its locks and sleeps by itself. With 24 slots, 96 scripts added 4.3 rows a second before, with the optimised build, and 3.5 after. A trace of twelve mounts shows why: an insert made about ten tries, and each try's four changes of locks are commits.
-Giving the lease up at a descriptor's first lock gained nothing that we could see, and cost mappings their unsynced stores, so it was undone.
+Giving the lease up at a descriptor's first lock gained nothing that we could see, and cost mappings their unsynced stores, so it was undone. [Its retries now queue](sqlite-retries.md).
 
 ## The times of a transaction's files
 

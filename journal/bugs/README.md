@@ -697,6 +697,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [reader-holds-up-forget-after-failover](reader-holds-up-forget-after-failover.md) | After a failover, a reader on a mount holds up `forget` |
 | [reader-makes-writer-fail](reader-makes-writer-fail.md) | A reader made another process's write fail |
 | [reader-of-a-grown-file-fails-when-another-leaves-a-group](reader-of-a-grown-file-fails-when-another-leaves-a-group.md) | With `--all-users`, a reader of a file that has grown fails when another user leaves a group |
+| [reader-follows-a-later-writers-rewrite](reader-follows-a-later-writers-rewrite.md) | A reader that had outlasted its mount's writers was moved on by a later one |
 | [reader-of-a-shared-log-sees-a-torn-line](reader-of-a-shared-log-sees-a-torn-line.md) | A reader of a log that two mounts append to saw a line that nobody wrote |
 | [readers-collapse-on-shared-link](readers-collapse-on-shared-link.md) | Readers that shared a link all failed |
 | [readers-copy-codes-a-file-that-has-no-policy](readers-copy-codes-a-file-that-has-no-policy.md) | A reader's copy got a file coded after its owner had dropped the policy |

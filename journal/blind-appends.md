@@ -1,0 +1,22 @@
+# Appends that do not conflict on a mount
+
+With `mount = true`, `echo done >> log` made a job run one task at a time: 48 tasks of a second took 52 s on 48 slots, in 142 attempts. The kernel takes a file's size with each lookup, so each task had read it. Now they take 1.5 s, in 51.
+
+The difficulty is that a lookup does not say what it is for. `test -s log` and `>> log` begin with the same request, and the kernel may answer the first from that alone.
+
+| option | why not, or what it costs |
+|---|---|
+| Count no lookup's size, and have the kernel ask again for each `stat` | Any path by which the kernel shows a size unasked would be a wrong answer. |
+| Ignore the size of any file that the transaction has only appended to | `test -s log \|\| echo header >> log` would write two headers. |
+| **Count it, and withdraw it if the same thread's next step opens that file only to append** | Chosen. Whatever goes wrong leaves a read, and so costs only a conflict. |
+
+The coordinator keeps each thread's last *glimpse* beside the read set. A size that anything else has read stays. Any later `stat`, `fstat` or seek to the end reads it again.
+
+**Our first version still conflicted for `echo`.** The C library calls `fstat` on stdout to choose a buffer, and the mount cannot see which field it uses. So an `fstat` of the caller's own stdout or stderr does not count. That weakens serializability, for a program that acts on the size of its own output.
+So does the position after an append, which the kernel gives unasked.
+
+## What is left
+
+- Python's `open(log, "a")` seeks to the end, and so conflicts. The mount cannot know that the answer is dropped.
+- `python3 work.py`, with the outputs beside the script, still runs one task at a time: 55 s. Python has listed that folder, so the conflict is real. `job status` names the path, and says to use `data`.
+- [Tasks' first appends to a missing file](bugs/tasks-first-appends-conflict.md) still conflict.
