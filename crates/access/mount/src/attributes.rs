@@ -6,13 +6,26 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use fuser::{FileAttr, FileType, INodeNo, Mode, SetAttr, TimeOrNow};
 use nix::unistd::{Gid, Uid};
 use pactfs_types::acl::Named;
 use pactfs_types::op::{AttributeChange, Kind, Stat};
 use rustix::thread::{CapabilitySet, capabilities};
 
 use crate::groups::{GroupIds, UserIds, has_few_groups};
+
+/// What a program asks for, and its umask. Only the coordinator knows whether a default ACL overrides that.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct NewMode {
+    pub mode: u16,
+    pub umask: u16,
+}
+
+impl NewMode {
+    pub fn new(mode: Mode, umask: Mode) -> Self {
+        Self { mode: mode.bits(), umask: umask.bits() }
+    }
+}
 
 /// The most that the kernel sends in one write, and so what programs are told to use.
 pub const TRANSFER_BYTES: u32 = 1 << 20;

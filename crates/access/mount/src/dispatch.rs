@@ -22,11 +22,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::attributes::NewMode;
 use crate::call::{Call, yield_before_copying};
 use crate::door::DOOR_HANDLE;
 use crate::kernel::{KernelEntry, KernelRequests, OPENED, Opened};
 use crate::locks::{Locking, WHOLE_FILE};
-use crate::names::NewMode;
 use crate::shared_pages::send_opened;
 use crate::snapshots::is_past;
 use crate::tree::Tree;

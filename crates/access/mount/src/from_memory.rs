@@ -5,11 +5,10 @@
 //! While a program keeps opening such files, as one does that loads its libraries, their pins wait unless it asks for a size.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pactfs_client::CachedFile;
 use pactfs_types::op::Stat;
-use parking_lot::Mutex;
 
 use crate::base::Base;
 use crate::fault::Result;
@@ -18,29 +17,8 @@ use crate::state::State;
 use crate::tenants::{Grip, Tenant};
 use crate::tree::Tree;
 
-/// A burst of opens is over after this long without one.
-const PAUSE_TIME: Duration = Duration::from_millis(250);
-const BURST_TIME_MAX: Duration = Duration::from_secs(2);
 /// Most programs ask for a file's size as they open and read it. One that asks later than this may be following it.
 const READING_TIME: Duration = Duration::from_millis(100);
-
-/// When the present burst of opens began, and its last.
-#[derive(Default)]
-pub struct Openings(Mutex<Option<(Instant, Instant)>>);
-
-impl Openings {
-    fn note(&self) {
-        let now = Instant::now();
-        self.0.lock().get_or_insert((now, now)).1 = now;
-    }
-
-    /// Whether the files that are open from memory should be pinned now. If so the next open begins another burst.
-    pub fn end_burst_if_due(&self) -> bool {
-        let burst = &mut *self.0.lock();
-        burst.take_if(|(first, last)| last.elapsed() >= PAUSE_TIME || first.elapsed() >= BURST_TIME_MAX);
-        burst.is_none()
-    }
-}
 
 impl State {
     pub fn is_only_in_memory(&self) -> bool {

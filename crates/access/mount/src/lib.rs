@@ -16,7 +16,7 @@
 //! | `writing`, `appends`, `blind_appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
 //! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
-//! | `shared_pages` | one copy of a large read-only file for all of a user's batch scripts |
+//! | `shared_pages`, `sharing` | one copy of a large read-only file for all of a user's batch scripts |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
@@ -77,6 +77,7 @@ mod restamping;
 mod retried_locks;
 mod session;
 mod shared_pages;
+mod sharing;
 mod site_links;
 mod snapshots;
 mod spill;

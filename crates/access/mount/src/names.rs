@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, INodeNo, Mode};
+use fuser::{Errno, INodeNo};
 use pactfs_client::{Answered, Files};
 use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Removal, Rights, Stat, Step};
 use pactfs_types::{FsPath, InodeId};
 
-use crate::attributes::now_ns;
+use crate::attributes::{NewMode, now_ns};
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::nodes::{Link, Node, join};
@@ -26,19 +26,6 @@ use crate::tree::{Tree, answers_of, expect_folder, known_paths, run_checked};
 pub const TRIES_MAX: usize = 100;
 /// That of the first inode that a transaction makes.
 const FIRST_INDEX: u32 = 2;
-
-/// What a program asks for, and its umask. Only the coordinator knows whether a default ACL overrides that.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct NewMode {
-    pub mode: u16,
-    pub umask: u16,
-}
-
-impl NewMode {
-    pub fn new(mode: Mode, umask: Mode) -> Self {
-        Self { mode: mode.bits(), umask: umask.bits() }
-    }
-}
 
 /// What a step has made.
 pub struct Made {

@@ -3,10 +3,11 @@
 use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use fuser::LockOwner;
 use pactfs_client::LockHolder;
-use pactfs_types::open_files::FileVersion;
+use pactfs_types::open_files::{FileVersion, Lock};
 use parking_lot::Mutex;
 
 use crate::base::Base;
@@ -14,7 +15,6 @@ use crate::fault::Result;
 use crate::nodes::{Link, Node};
 use crate::opener::Opener;
 use crate::read_ahead::ReadAhead;
-use crate::retried_locks::Refusals;
 
 pub struct OpenFile {
     pub opener: Opener,
@@ -35,6 +35,15 @@ pub struct OpenFile {
     pub refusals: Mutex<Refusals>,
     /// Those that have taken `fcntl` locks through it. One of them may be the open file itself, which no flush names.
     lock_owners: Mutex<Vec<LockOwner>>,
+}
+
+/// For [SQLite's retries](crate::retried_locks).
+#[derive(Default)]
+pub struct Refusals {
+    /// The last lock that was refused for another mount's.
+    pub last: Option<(Lock, Instant)>,
+    /// The version at which a wait has been given up.
+    pub stalled_at: Option<FileVersion>,
 }
 
 impl Deref for OpenFile {

@@ -1,10 +1,17 @@
 //! Who has a file open, and for what.
 
+use std::time::{Duration, Instant};
+
 use fuser::FileHandle;
 use pactfs_types::open_files::{Guard, OpenAccess};
+use parking_lot::Mutex;
 
 use crate::fault::FuseError;
 use crate::tenants::Grip;
+
+/// A burst of opens is over after this long without one.
+const PAUSE_TIME: Duration = Duration::from_millis(250);
+const BURST_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Opening {
@@ -67,5 +74,23 @@ impl Opener {
 
     pub fn guard(&self) -> Option<Guard> {
         Opening::of(self.access, self.appends).guard()
+    }
+}
+
+/// When the present burst of opens [from memory](crate::from_memory) began, and its last.
+#[derive(Default)]
+pub struct Openings(Mutex<Option<(Instant, Instant)>>);
+
+impl Openings {
+    pub fn note(&self) {
+        let now = Instant::now();
+        self.0.lock().get_or_insert((now, now)).1 = now;
+    }
+
+    /// Whether the files that are open from memory should be pinned now. If so the next open begins another burst.
+    pub fn end_burst_if_due(&self) -> bool {
+        let burst = &mut *self.0.lock();
+        burst.take_if(|(first, last)| last.elapsed() >= PAUSE_TIME || first.elapsed() >= BURST_TIME_MAX);
+        burst.is_none()
     }
 }

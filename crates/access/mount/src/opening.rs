@@ -13,11 +13,11 @@ use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Step, held_path};
 use pactfs_types::open_files::{Guard, OpenAccess};
 use pactfs_types::{FsPath, InodeId};
 
+use crate::attributes::NewMode;
 use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::live::Occasion;
 use crate::names::Made;
-use crate::names::NewMode;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::{Opener, Opening};

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::names::NewMode;
+use crate::attributes::NewMode;
 use crate::nodes::Link;
 
 const OWNER_MAY_SEARCH: u16 = 0o100;

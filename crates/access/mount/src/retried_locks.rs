@@ -8,7 +8,7 @@
 
 use std::time::{Duration, Instant};
 
-use pactfs_types::open_files::{FileVersion, Lock};
+use pactfs_types::open_files::Lock;
 
 use crate::call::Call;
 use crate::locks::await_turn;
@@ -19,14 +19,6 @@ use crate::open_file::OpenFile;
 const RETRY_TIME: Duration = Duration::from_secs(2);
 /// A database that has not changed for this long has a holder that may keep it for any time.
 const STALL_TIME: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub struct Refusals {
-    /// The last lock that was refused for another mount's.
-    last: Option<(Lock, Instant)>,
-    /// The version at which a wait has been given up.
-    stalled_at: Option<FileVersion>,
-}
 
 impl OpenFile {
     pub fn note_refusal(&self, lock: Lock) {

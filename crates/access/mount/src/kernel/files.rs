@@ -10,11 +10,12 @@ use pactfs_types::op::{Kind, Rights};
 use pactfs_types::open_files::{LockKind, OpenAccess};
 
 use super::{KernelEntry, KernelRequests, OPENED, Opened};
+use crate::attributes::NewMode;
 use crate::call::Call;
 use crate::door::DOOR_HANDLE;
 use crate::fault::{self, FuseError};
 use crate::locks::{Locking, WHOLE_FILE};
-use crate::names::{NewMode, TRIES_MAX};
+use crate::names::TRIES_MAX;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::opener::Opening;

@@ -10,11 +10,10 @@ use pactfs_types::FsPath;
 use pactfs_types::op::{IfExists, Kind, Op, Removal, Step};
 
 use super::{KernelEntry, KernelRequests};
-use crate::attributes::bare_folder;
+use crate::attributes::{NewMode, bare_folder};
 use crate::call::Call;
 use crate::door::DOOR_FOLDER;
 use crate::fault::{self, FuseError};
-use crate::names::NewMode;
 use crate::nodes::{Link, Name};
 use crate::snapshots::{READ_ONLY, SNAPSHOTS_FOLDER, SNAPSHOTS_NAME, is_past};
 use crate::tenants::Tenants;

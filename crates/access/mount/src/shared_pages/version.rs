@@ -1,20 +1,18 @@
 //! One version of a file that scripts share. Any of them that has it open may fetch for the others, with its own pin and rights.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fuser::INodeNo;
+use futures::future::BoxFuture;
 use pactfs_types::{Error, ErrorKind};
 use parking_lot::Mutex;
 
-use super::Backing;
 use crate::base::Base;
 use crate::fault::{FuseError, Result};
 use crate::read_ahead::{ReadAhead, ReadAheadBudget, ReadSource};
 use crate::tenants::Grip;
-use crate::tree::Tree;
 
 pub struct SharedVersion {
     pub number: INodeNo,
@@ -30,17 +28,25 @@ struct Readers {
     read_ahead: ReadAhead,
 }
 
+/// A script's own mount.
+pub trait SharersMount: Send + Sync {
+    fn is_serving(&self) -> bool;
+    fn pin_newest<'a>(&'a self, grip: &'a Grip) -> BoxFuture<'a, Result<Base>>;
+    fn note_failed_read(&self, error: Error) -> BoxFuture<'_, ()>;
+}
+
 #[derive(Clone)]
 pub struct Sharer {
-    pub tree: Weak<Tree>,
+    pub mount: Weak<dyn SharersMount>,
     pub grip: Grip,
     pub base: Arc<Base>,
-    pub backing: Weak<Backing>,
+    /// It lives while that mount has the file open.
+    pub backing: Weak<dyn Send + Sync>,
 }
 
 impl Sharer {
-    fn tree(&self) -> Option<Arc<Tree>> {
-        self.tree.upgrade().filter(|tree| !tree.has_ended.load(Ordering::SeqCst))
+    fn mount(&self) -> Option<Arc<dyn SharersMount>> {
+        self.mount.upgrade().filter(|mount| mount.is_serving())
     }
 }
 
@@ -51,7 +57,7 @@ impl SharedVersion {
 
     pub fn add(&self, sharer: Sharer) {
         let sharers = &mut self.readers.lock().sharers;
-        let replaced = sharers.iter().position(|it| it.tree.ptr_eq(&sharer.tree) && it.backing.strong_count() == 0);
+        let replaced = sharers.iter().position(|it| it.mount.ptr_eq(&sharer.mount) && it.backing.strong_count() == 0);
         replaced.into_iter().for_each(|place| drop(sharers.remove(place)));
         sharers.push(sharer);
     }
@@ -68,7 +74,7 @@ impl SharedVersion {
     /// Lets go of their pins, and of what has been fetched ahead for nobody.
     pub fn forget_idle_sharers(&self) {
         let Readers { sharers, handles, read_ahead } = &mut *self.readers.lock();
-        sharers.retain(|it| it.tree.strong_count() > 0 && (*handles > 0 || it.backing.strong_count() > 0));
+        sharers.retain(|it| it.mount.strong_count() > 0 && (*handles > 0 || it.backing.strong_count() > 0));
         if *handles == 0 {
             *read_ahead = ReadAhead::default();
         }
@@ -85,8 +91,8 @@ impl SharedVersion {
                 Err(error) => error,
             },
         };
-        for tree in self.sharers().iter().filter_map(Sharer::tree) {
-            _ = tree.watch("read", async { Err::<(), _>(FuseError::from(trouble_from(&error))) }).await;
+        for mount in self.sharers().iter().filter_map(Sharer::mount) {
+            mount.note_failed_read(trouble_from(&error)).await;
         }
         Err(FuseError::IO)
     }
@@ -96,8 +102,8 @@ impl SharedVersion {
     }
 
     /// A pin ends with its session, and another can be had for as long as the file has these bytes.
-    async fn pin_again(&self, tree: &Tree, Sharer { grip, base, .. }: &Sharer) -> Option<Arc<Base>> {
-        let renewed = tree.pin(grip).await.ok()?.in_place_of(base)?;
+    async fn pin_again(&self, mount: &dyn SharersMount, Sharer { grip, base, .. }: &Sharer) -> Option<Arc<Base>> {
+        let renewed = mount.pin_newest(grip).await.ok()?.in_place_of(base)?;
         let sharers = &mut self.readers.lock().sharers;
         sharers.iter_mut().filter(|it| Arc::ptr_eq(&it.base, base)).for_each(|it| it.base = renewed.clone());
         Some(renewed)
@@ -117,13 +123,14 @@ impl ReadSource for SharedVersion {
     async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
         let (mut failure, mut tried) =
             (Error::unavailable("every script that had the file open has ended"), Vec::new());
-        while let Some(sharer) = self.sharers().into_iter().find(|it| !tried.iter().any(|tree| it.tree.ptr_eq(tree))) {
-            tried.push(sharer.tree.clone());
-            let Some(tree) = sharer.tree() else { continue };
+        while let Some(sharer) = self.sharers().into_iter().find(|it| !tried.iter().any(|mount| it.mount.ptr_eq(mount)))
+        {
+            tried.push(sharer.mount.clone());
+            let Some(mount) = sharer.mount() else { continue };
             let mut read = sharer.base.read(range.clone()).await;
             let is_everybodys = |error: &Error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Unavailable);
             if read.as_ref().is_err_and(|error| !is_everybodys(error))
-                && let Some(renewed) = self.pin_again(&tree, &sharer).await
+                && let Some(renewed) = self.pin_again(&*mount, &sharer).await
             {
                 read = renewed.read(range.clone()).await;
             }
@@ -131,7 +138,7 @@ impl ReadSource for SharedVersion {
                 // The kernel would take a short read for the end of the file.
                 Ok(data) if data.len() as u64 == range.end.saturating_sub(range.start) => return Ok(data),
                 Ok(_) => return Err(Error::corrupt("a pinned file has become shorter")),
-                Err(error) if is_everybodys(&error) && sharer.tree().is_some() => return Err(error),
+                Err(error) if is_everybodys(&error) && sharer.mount().is_some() => return Err(error),
                 Err(error) => failure = error,
             }
         }
