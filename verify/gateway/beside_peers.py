@@ -3,7 +3,7 @@
     export PACTFS_PROGRAM=target/quick/pactfs
     scripts/isolated target/gateway/py/bin/python verify/gateway/beside_peers.py FOLDER
 
-It needs `minio`, `weed`, `wrk` and `curl` on the path, and 7 GB for FOLDER, which it makes. It prints each run's rate, and
+It needs `minio`, `weed`, `wrk` and `curl` on the path, and 9 GB for FOLDER, which it makes. It prints each run's rate, and
 the CPU time that all processes of that system took for each request, which holds on a busy machine too.
 """
 
@@ -31,6 +31,8 @@ from botocore.config import Config
 from rig import MIB, PROGRAM, eventually, fetch, run
 
 ROUNDS, SECONDS, LARGE_BYTES = 3, 4, 512 * MIB
+# How boto3 and Amazon's command move a large object, by default.
+PART_BYTES, PARTS_AT_ONCE = 8 * MIB, 10
 SETTINGS = Config(signature_version="s3v4", max_pool_connections=16)
 KEYS = {"aws_access_key_id": "benchmark", "aws_secret_access_key": "benchmark-secret"}
 
@@ -128,6 +130,27 @@ def stream(system: System, method: str, streams: int) -> tuple[float, float]:
     return streams * LARGE_BYTES / 1e9, time.monotonic() - began
 
 
+def in_parts(system: System, method: str) -> tuple[float, float]:
+    """The same for one object in parts, each of which has the bytes of the file `part`."""
+    where, numbers = {"Bucket": "bench", "Key": "parts"}, range(LARGE_BYTES // PART_BYTES)
+    if method == "put":
+        where["UploadId"] = system.s3.create_multipart_upload(**where)["UploadId"]
+        urls = [system.s3.generate_presigned_url("upload_part", where | {"PartNumber": nth + 1}) for nth in numbers]
+        requests = [["--upload-file", "part", url] for url in urls]
+    else:
+        url = system.url("get_object", Key="parts")
+        requests = [["--range", f"{nth * PART_BYTES}-{(nth + 1) * PART_BYTES - 1}", url] for nth in numbers]
+    flags = ["--next", "--fail", "--output", "/dev/null", "--write-out", "%{http_code}\n"]
+    words = [word for request in requests for word in flags + request][1:]
+    began = time.monotonic()
+    codes = run("curl", "--silent", "--parallel", "--parallel-immediate", "--parallel-max", str(PARTS_AT_ONCE), *words).split()
+    assert codes == [b"200" if method == "put" else b"206"] * len(numbers), codes
+    if method == "put":
+        parts = [{"PartNumber": it["PartNumber"], "ETag": it["ETag"]} for it in system.s3.list_parts(**where)["Parts"]]
+        system.s3.complete_multipart_upload(**where, MultipartUpload={"Parts": parts})
+    return LARGE_BYTES / 1e9, time.monotonic() - began
+
+
 def listing(system: System, **asked: str) -> tuple[float, float]:
     url = system.url("list_objects_v2", **asked)
     assert fetch(url).body.count(b"<Key>") == 1000
@@ -141,11 +164,14 @@ def main() -> None:
     small = {key: random.randbytes(4096) for key in keys}
     large = b"".join(random.randbytes(MIB) for _ in range(LARGE_BYTES // MIB))
     Path("large").write_bytes(large)
+    Path("part").write_bytes(large[:PART_BYTES])
     loads: dict[str, Callable[[System], tuple[float, float]]] = {
         "GB of PUT, 1 stream": lambda it: stream(it, "put", 1),
         "GB of PUT, 2 streams": lambda it: stream(it, "put", 2),
         "GB of GET, 1 stream": lambda it: stream(it, "get", 1),
         "GB of GET, 2 streams": lambda it: stream(it, "get", 2),
+        "GB of PUT, in parts": lambda it: in_parts(it, "put"),
+        "GB of GET, in parts": lambda it: in_parts(it, "get"),
         "4 KiB GETs, 1 connection": lambda it: hammer([it.url("get_object", Key=key) for key in keys[::6]], 1),
         "4 KiB GETs, 64 connections": lambda it: hammer([it.url("get_object", Key=key) for key in keys[::6]], 64),
         "pages of 1,000 keys of a folder": lambda it: listing(it, Prefix="flat/", Delimiter="/", StartAfter="flat/01000"),
@@ -162,6 +188,8 @@ def main() -> None:
                     amount, seconds = load(system)
                     runs[name, system.name].append((amount / seconds, (system.cpu_s() - cpu_s) / amount))
                 assert hashlib.md5(fetch(system.url("get_object", Key="large1")).body).digest() == hashlib.md5(large).digest()
+                second = {"Range": f"bytes={PART_BYTES}-{2 * PART_BYTES - 1}"}
+                assert fetch(system.url("get_object", Key="parts"), headers=second).body == large[:PART_BYTES]
             for folder in filter(Path.is_dir, Path().iterdir()):
                 shutil.rmtree(folder)
         print(f"After round {round + 1}:")

@@ -25,7 +25,7 @@ const REQUESTS_AT_ONCE_MAX: usize = 256;
 /// Anybody can make us look a token up, so this bounds the load that strangers put on the coordinator.
 const LOOKUPS_AT_ONCE_MAX: usize = 16;
 /// For all downloads together, beyond the first window of each.
-const WINDOWS_AHEAD_MAX: usize = 256;
+const WINDOWS_AHEAD_MAX: usize = 128;
 
 pub struct Callers {
     client: Client,

@@ -1,7 +1,9 @@
 //! GET and HEAD, for S3 and links alike: conditions, ranges, and streaming with read-ahead in bounded memory.
 //!
-//! One query describes the file and locates its first bytes, so a small read costs that and one call to a datanode. A
-//! longer one goes on in windows. An S3 key reads those in a transaction, which keeps its version. A link has no session,
+//! One query describes the file and locates its first bytes, so a small read costs that and one call to a datanode. That
+//! covers the ranges of 8 MiB in which Amazon's clients fetch a large object.
+//!
+//! A longer one goes on in windows. An S3 key reads those in a transaction, which keeps its version. A link has no session,
 //! so each of its windows checks the link and the version again, and the download breaks off if either has changed.
 
 use std::collections::VecDeque;
@@ -14,7 +16,7 @@ use pactfs_types::op::{Answer, Op, Stat};
 use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use s3s::{S3Error, S3Result, dto, s3_error};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::callers::{Admitted, Caller, own_answers};
 use crate::conditions::Conditions;
@@ -24,8 +26,9 @@ use crate::object::Object;
 
 /// Fetched with the first query, when the request does not say where it ends. Readers of BAM files often hang up early.
 const FIRST_BYTES_MAX: u64 = 1 << 20;
-const WINDOW_BYTES: u64 = 2 << 20;
-const WINDOWS_AHEAD_MAX: usize = 6;
+/// Each costs a request to the coordinator.
+const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOWS_AHEAD_MAX: usize = 3;
 
 /// The field of an object's note that has the sizes of the parts in which it was uploaded, as in `8388608*3,1000*1`.
 pub const PARTS_FIELD: &str = "parts";
@@ -58,8 +61,14 @@ impl Wanted<'_> {
         dto::Range::parse(text(self.headers, "range")?).ok()
     }
 
-    /// The bytes that are worth fetching before the file has been seen.
-    fn first_bytes(&self) -> Option<Range<u64>> {
+    /// Whoever says where a range ends means to read all of it.
+    fn stated_bytes(&self) -> Option<u64> {
+        let dto::Range::Int { first, last } = self.range()? else { return None };
+        Some(last? - first + 1)
+    }
+
+    /// The bytes that are worth fetching before the file has been seen, if there is room for so many `windows`.
+    fn first_bytes(&self, windows: u64) -> Option<Range<u64>> {
         let may_have_it =
             ["if-none-match", "if-modified-since", "if-range"].iter().any(|it| self.headers.contains_key(*it));
         if self.is_head || may_have_it || self.part_number.is_some() || self.path.must_be_folder() {
@@ -67,7 +76,7 @@ impl Wanted<'_> {
         }
         match self.range() {
             None => Some(0..FIRST_BYTES_MAX),
-            Some(dto::Range::Int { first, last: Some(last) }) if last - first < 2 * WINDOW_BYTES => {
+            Some(dto::Range::Int { first, last: Some(last) }) if last - first < windows * WINDOW_BYTES => {
                 Some(first..last + 1)
             }
             Some(dto::Range::Int { first, .. }) => Some(first..first + FIRST_BYTES_MAX),
@@ -134,7 +143,10 @@ fn of_read(error: Error) -> S3Error {
 
 pub async fn download(admitted: &Admitted, wanted: Wanted<'_>) -> S3Result<Download> {
     let (caller, path) = (&*admitted.caller, wanted.path);
-    let (mut object, mut first) = begin(caller, path, wanted.first_bytes()).await.map_err(of_read)?;
+    let fills_two = wanted.stated_bytes().is_some_and(|bytes| bytes.div_ceil(WINDOW_BYTES) == 2);
+    let room = fills_two.then(|| caller.read_ahead.clone().try_acquire_owned().ok()).flatten();
+    let first_bytes = wanted.first_bytes(1 + u64::from(room.is_some()));
+    let (mut object, mut first) = begin(caller, path, first_bytes).await.map_err(of_read)?;
     let (mut selection, mut files) = (wanted.select(&object)?, caller.files.clone());
     let is_all_here = bytes_in(&first) == selection.bytes_of(&object).count() as u64;
     if !is_all_here && !wanted.is_head && caller.info.scope == Scope::S3 {
@@ -164,11 +176,11 @@ pub async fn download(admitted: &Admitted, wanted: Wanted<'_>) -> S3Result<Downl
     let rest = range.start + bytes_in(&first)..range.end;
     let body = match &mut first[..] {
         _ if wanted.is_head => s3s::Body::empty(),
-        [only] if rest.is_empty() => std::mem::take(only).into(),
+        [only] if rest.is_empty() && room.is_none() => std::mem::take(only).into(),
         _ => {
             let (sender, mut receiver) = mpsc::channel(1);
             let version = Version { admitted: admitted.clone(), files, path: path.clone(), stat: object.stat.clone() };
-            tokio::spawn(version.send(first, rest, sender));
+            tokio::spawn(version.send((first, room), rest, wanted.stated_bytes().is_some(), sender));
             dto::StreamingBlob::wrap(futures::stream::poll_fn(move |cx| receiver.poll_recv(cx))).into()
         }
     };
@@ -201,8 +213,14 @@ struct Version {
 
 impl Version {
     /// Ends early if the receiver hangs up. After an error the client sees a body that is shorter than was promised.
-    async fn send(self, first: Vec<Bytes>, mut rest: Range<u64>, sender: mpsc::Sender<Result<Bytes>>) -> Option<()> {
-        let (mut windows, mut ahead, mut ready, mut _held) = (VecDeque::new(), 1, first, None);
+    async fn send(
+        self,
+        (mut ready, mut _held): (Vec<Bytes>, Option<OwnedSemaphorePermit>),
+        mut rest: Range<u64>,
+        is_all_wanted: bool,
+        sender: mpsc::Sender<Result<Bytes>>,
+    ) -> Option<()> {
+        let (mut windows, mut ahead) = (VecDeque::new(), if is_all_wanted { WINDOWS_AHEAD_MAX } else { 1 });
         loop {
             while windows.len() < ahead && !rest.is_empty() {
                 let room = self.admitted.caller.read_ahead.clone().try_acquire_owned().ok();
@@ -210,7 +228,8 @@ impl Version {
                     break;
                 }
                 // They end at multiples of their size, so that few of a block's chunks are fetched twice.
-                let end = (rest.start / WINDOW_BYTES + 1).saturating_mul(WINDOW_BYTES).min(rest.end);
+                let bytes = if ahead == 1 { WINDOW_BYTES / 2 } else { WINDOW_BYTES };
+                let end = (rest.start / bytes + 1).saturating_mul(bytes).min(rest.end);
                 windows.push_back((tokio::spawn(self.clone().read(rest.start..end)), room));
                 rest.start = end;
             }
@@ -226,7 +245,7 @@ impl Version {
                     return sender.send(Err(error)).await.ok();
                 }
             };
-            ahead = (ahead * 2).min(WINDOWS_AHEAD_MAX);
+            ahead = (ahead + 1).min(WINDOWS_AHEAD_MAX);
         }
     }
 
