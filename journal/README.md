@@ -16,6 +16,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [fewer-conflicts](fewer-conflicts.md) | How do two `mkdir -p` both commit, and how is a doomed attempt stopped at no cost to commits? |
 | [validated-fields](validated-fields.md) | How is a version or a count of links validated, while writers of one file still do not conflict? |
 | [removing-a-tree](removing-a-tree.md) | How is every folder's permission checked without visiting every folder? |
+| [acls](acls.md) | Where do ACLs lie, so that all that sees a mode sees them, and what does a copy get? |
 | [snapshot-rights](snapshot-rights.md) | How does closing a file close it in old snapshots too? |
 | [database](database.md) | A B-tree or a merge tree? |
 | [packs-of-rows](packs-of-rows.md) | How does a file come to take 210 bytes, in a store that is converted while it serves? |

@@ -179,3 +179,30 @@ def test_igv_shows_the_reads_of_a_link(cluster: Cluster, ada: User, sample: Path
 def test_the_dashboard_shows_the_gateway(ada: User, browser: Any) -> None:
     browser.get(ada.json("dashboard")["link"])
     eventually(lambda: f"gw1 live {ada.endpoint}" in " ".join(browser.find_element("id", "gateways").text.split()))
+
+
+def test_long_ranges_give_their_bytes_by_key_and_by_link(ada: User, bucket: str) -> None:
+    content, dice = random.randbytes(21 * MIB), random.Random(1)
+    ada.put(f"/{bucket}/x", content)
+    link = ada.share(f"/{bucket}/x")
+    for length in [4 * MIB, 4 * MIB + 1, 8 * MIB, 8 * MIB + 1, 19 * MIB]:
+        for first in [0, dice.randrange(2 * MIB), 16 * MIB]:
+            asked = {"Range": f"bytes={first}-{first + length - 1}"}
+            for reply in [fetch(link, headers=asked), ada.send("GET", f"/{bucket}/x", asked)]:
+                assert reply.status == 206 and reply.body == content[first : first + length], asked
+
+
+def test_an_acl_opens_and_closes_a_bucket_to_keys_and_links(ada: User, eve: User, bucket: str) -> None:
+    def is_listed() -> bool:
+        return bucket in [it["Name"] for it in eve.s3.list_buckets()["Buckets"]]
+
+    assert not is_listed()
+    ada.pactfs("setfacl", "-m", f"u:{eve.name}:rx,d:u:{eve.name}:rx", f"/{bucket}")
+    ada.s3.put_object(Bucket=bucket, Key="deep/x", Body=b"shared")
+    links = [eve.share(f"/{bucket}", *flags) + "deep/x" for flags in [[], ["--pinned"]]]
+    assert is_listed() and {eve.read(bucket, "deep/x"), *(fetch(link).body for link in links)} == {b"shared"}
+    assert eve.send("PUT", f"/{bucket}/deep/x", body=b"mine").status == 403
+    ada.pactfs("setfacl", "-x", f"u:{eve.name}", f"/{bucket}/deep/x")
+    assert {eve.send("GET", f"/{bucket}/deep/x").status, *(fetch(link).status for link in links)} == {403}
+    ada.pactfs("setfacl", "-x", f"u:{eve.name}", f"/{bucket}")
+    assert not is_listed()

@@ -270,7 +270,9 @@ impl<'a> Found<'a> {
             Self::Entry(it) => (it.may_read, it.may_execute),
             Self::Nothing => return false,
         };
-        !write && !own && (may_read || !read) && (may_execute || !execute)
+        // An ACL may give these by two entries, and so not at once.
+        let may_be_apart = read && execute && self.stat().is_some_and(|stat| stat.acls.extend_mode());
+        !write && !own && !may_be_apart && (may_read || !read) && (may_execute || !execute)
     }
 }
 

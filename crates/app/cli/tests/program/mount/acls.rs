@@ -1,6 +1,6 @@
 //! ACLs through a mount, judged by Linux's own on tmpfs.
 
-use super::{Mounted, cluster};
+use super::{Mounted, cluster, python};
 use crate::support::skip;
 
 #[test]
@@ -16,6 +16,17 @@ fn random_calls_by_several_users_get_the_kernels_answers() {
     let _mounted = Mounted::with_flags(&cluster, "mount", &["--all-users", "--cluster", "cluster/nodes/machine.toml"]);
     let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/mount/acls_at_random.py");
     cluster.sh(&format!("python3 {program} mount 0 10 300"));
+}
+
+#[test]
+fn a_leased_folder_does_not_add_up_what_two_entries_give() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let ada = cluster.add_user("ada", "x,y");
+    cluster.sh("echo | pactfs put - /d/f; pactfs setfacl -m g:x:r,g:y:x /d/f");
+    let _mounted = Mounted::with_flags(&cluster, "mount", &["--cluster", ada.to_str().unwrap()]);
+    let program = "
+        print({tuple(os.access('mount/d/f', it) for it in (4, 1, 5)) for _ in range(200) if os.listdir('mount/d')})";
+    assert_eq!(cluster.sh(&python(&cluster, program)), "{(True, True, False)}\n");
 }
 
 #[test]
