@@ -396,12 +396,12 @@ class Transactional(Raw):
         return "+" in self.mode
 
     def read(self, size: int | None = -1, /) -> bytes:
-        data = b"".join(self._read(size))
+        data = b"".join(map(bytes, self._read(size)))
         self._has_lost_place = False
         return data
 
     @_locked
-    def _read(self, size: int | None) -> list[bytes]:
+    def _read(self, size: int | None) -> list[bytes | _native.Piece]:
         """The caller has its place again only as it returns, so that an interrupt on the way cannot lose it unseen."""
         with self._in_place():
             self._check_open()
@@ -425,7 +425,10 @@ class Transactional(Raw):
         view = memoryview(buffer).cast("B")
         count = 0
         for piece in self._read(len(view)):
-            view[count : count + len(piece)] = piece
+            if isinstance(piece, bytes):
+                view[count : count + len(piece)] = piece
+            else:
+                piece.copy_to(view[count : count + len(piece)])
             count += len(piece)
         self._has_lost_place = False
         return count

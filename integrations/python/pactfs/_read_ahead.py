@@ -15,12 +15,13 @@ class ReadAhead:
         # The latest reads have covered this range, one after another.
         self._start = self._end = 0
 
-    def read(self, files: _native.Files, offset: int, size: int) -> list[bytes]:
+    def read(self, files: _native.Files, offset: int, size: int) -> list[bytes | _native.Piece]:
         """Fewer than `size` bytes come only at the end of the file."""
         # A read that fails or is interrupted leaves no stream, since that may have lost its place.
         stream, self._stream = self._stream, None
         if offset != self._end:
             stream, self._start = None, offset
+        pieces: list[bytes | _native.Piece]
         if offset - self._start < IN_ORDER_BYTES_MIN:
             pieces = [files.read(self._path, offset, size)]
         else:

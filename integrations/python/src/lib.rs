@@ -9,6 +9,7 @@ mod convert;
 mod files;
 mod jobs;
 mod runtime;
+#[expect(unsafe_code, reason = "it lends Python a view of bytes")]
 mod stream;
 #[expect(unsafe_code, reason = "it declares two functions of the C library")]
 mod unsaved;
@@ -33,9 +34,11 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
+    use super::stream::{Piece, Stream};
+    #[pymodule_export]
     use super::unsaved::{exit_report, note_ended, note_unsaved, remove_at_exit, take_losses};
     #[pymodule_export]
-    use super::{Client, Transaction, files::Files, jobs::Jobs, stream::Stream, watched::WatchedWrite, writer::Writer};
+    use super::{Client, Transaction, files::Files, jobs::Jobs, watched::WatchedWrite, writer::Writer};
 
     #[pymodule_init]
     fn init(_module: &Bound<PyModule>) -> PyResult<()> {
