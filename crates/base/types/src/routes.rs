@@ -87,9 +87,9 @@ pub struct Sharing {
 /// How fast pieces have just been crossing a datanode's link, as it has measured that itself. Each is `None` if too few have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkSpeed {
-    /// The mean time for a piece to reach it from a peer that had it, with the wait behind others.
+    /// The median time for a piece to reach it from a peer that had it, with the wait behind others.
     pub delay: Option<std::time::Duration>,
-    /// The time for each piece that reached it, counting only the time in which some piece was on its way.
+    /// The time between two pieces that reached it, while they came fastest.
     pub receiving: Option<std::time::Duration>,
     /// The time between two pieces that it sent.
     pub sending: Option<std::time::Duration>,
