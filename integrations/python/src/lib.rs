@@ -8,6 +8,8 @@
 mod convert;
 mod files;
 mod jobs;
+#[expect(unsafe_code, reason = "it is the allocator")]
+mod recycling;
 mod runtime;
 #[expect(unsafe_code, reason = "it lends Python a view of bytes")]
 mod stream;

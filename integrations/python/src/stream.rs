@@ -6,15 +6,19 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView, PySlice};
 use tokio::sync::Mutex;
 
+use crate::recycling::Recycling;
 use crate::runtime::Local;
 
 /// A reader, and what Python has yet to take of its last bytes.
 #[pyclass(frozen)]
-pub struct Stream(Local<Mutex<(Reader, Bytes)>>);
+pub struct Stream {
+    reading: Local<Mutex<(Reader, Bytes)>>,
+    _recycling: Recycling,
+}
 
 impl Stream {
     pub fn new(reader: Reader) -> Self {
-        Self(Local::new(Mutex::new((reader, Bytes::new()))))
+        Self { reading: Local::new(Mutex::new((reader, Bytes::new()))), _recycling: Recycling::begin() }
     }
 }
 
@@ -22,7 +26,7 @@ impl Stream {
 impl Stream {
     /// Gives at most `size` of the next bytes, and none only at the end of the file.
     fn read(&self, py: Python, size: usize) -> PyResult<Piece> {
-        let piece = self.0.call(py, async |stream| {
+        let piece = self.reading.call(py, async |stream| {
             let (reader, ready) = &mut *stream.lock().await;
             if ready.is_empty() {
                 *ready = reader.next().await?.unwrap_or_default();
@@ -53,7 +57,8 @@ impl Piece {
         const READ_ONLY: std::ffi::c_int = 0x100;
         let (py, start, bytes) = (target.py(), self.0.as_ptr().cast_mut().cast(), self.0.len() as isize);
         // SAFETY: nothing writes through this view, and it is gone before `self` can be: a memoryview keeps no value that is assigned to it.
-        let source = unsafe { Bound::from_owned_ptr_or_err(py, pyo3::ffi::PyMemoryView_FromMemory(start, bytes, READ_ONLY)) }?;
+        let source =
+            unsafe { Bound::from_owned_ptr_or_err(py, pyo3::ffi::PyMemoryView_FromMemory(start, bytes, READ_ONLY)) }?;
         target.set_item(PySlice::full(py), source)
     }
 }
