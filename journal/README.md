@@ -45,6 +45,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [client-uploads](client-uploads.md) | Is that datanode paused, or only busy, even past overload? |
 | [sick-datanodes](sick-datanodes.md) | Who can tell a slow datanode from a popular one, and why did a write wait 23 s? |
 | [faster-writes](faster-writes.md) | How few fsyncs does a copy need, how does a lone writer fill its link, and can the digest be cheaper? |
+| [fewer-passes](fewer-passes.md) | What do a keyed sum, direct writes, pools and spans each spare, and why is there no TLS record layer of our own? |
+| [slow-datanodes](slow-datanodes.md) | How is a slow datanode told from a busy one, when all links are full? |
 | [streamed-blocks](streamed-blocks.md) | How can a block of 64 MiB leave its writer's memory before it is full, and still survive faults? |
 | [erasure-coding](erasure-coding.md) | How do fragments lie on a disk, and when may a block's last copy be deleted? |
 | [sending-copies](sending-copies.md) | Does the client send every copy, or do datanodes pass them along? |

@@ -50,6 +50,8 @@ Placement would have to count what it has lately given each host, and it cannot 
 
 ## The digest: not changed
 
+[It was built later](fewer-passes.md#the-sum), in the form that this section ends with.
+
 Four passes of BLAKE3 are an eighth of a write. GMAC, under a key that only datanodes hold, gained 0.4 to 1.6 core-seconds a GB in an earlier trial. We did not build it, for these reasons.
 
 - **The key could never change.** A block's checksum is in its row for good, and a copy that differs from it is deleted. But `node rewrite --new-secrets` replaces every key that datanodes hold. With a derived key, scrubbing would then call every copy corrupt.

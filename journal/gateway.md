@@ -51,7 +51,15 @@ With its parts on the heap, a PUT and a GET of 2 GiB peaked at 69 MiB. With the 
 
 The test of that bound failed on a busy machine, at 65 MiB. With one datanode paused for a second, a PUT of 256 MiB reaches 63 to 66 MiB within its first 96, and then stays there. Unhindered it takes 31.
 We blamed the parts that a lagging third copy keeps, and bounded those for each stream in `9a6ddf39`. That changed nothing, and nor did two copies in place of three, so it was taken out.
-Parts in the queue of the slow connection are the next suspect. **The aim of 64 MiB is missed in this case.** The test's limit was raised from 64 to 96 MiB, which still fails if memory grows with the stream.
+We next suspected parts in the slow connection's queue, and raised the test's limit to 96 MiB for a while.
+
+The cause was simpler. The test's cluster has blocks of 1 MiB, which are sent whole and not streamed, so they filled the other budget: 48 MiB for whole blocks. With blocks of 64 MiB it was worse, which no test had shown.
+A gateway now has 24 MiB for whole blocks and 8 parts for lagging copies, and [leaves a slow copy behind](slow-datanodes.md#writes). The test's limit is 64 MiB again.
+
+| a PUT of 256 MiB beside a paused or slow datanode, peak MiB | before | now |
+|---|---|---|
+| 1 MiB blocks | 65 | 37 to 38 |
+| 64 MiB blocks | 113 and 208 | 35 |
 
 ## Surprises
 

@@ -13,4 +13,20 @@ One process read 512 MiB twice in calls of 64 KiB, in four alternate runs with t
 | reading ahead | 834 to 1,082 | 1.16 to 1.20 | 0.99 to 1.07 | 2.15 to 2.27 |
 
 It is over twice as fast, but only 7% cheaper, where the aim is 35%. Python's own share rose. Each byte is copied three times there: into a `bytes`, into Python's buffer, and out of it.
-The first copy could go with the buffer protocol, which the stable ABI has only from Python 3.11. The rest of the aim needs pooled buffers and spans, which are not built.
+The first copy could go with the buffer protocol, which the stable ABI has only from Python 3.11.
+
+## Fewer copies
+
+A piece now stays in Rust's buffer, and is copied once into the buffer that Python passes. The C library's heap still gave each buffer back to the kernel, so most pages took a fault. [A free list](../integrations/python/src/recycling.rs) now keeps up to 16 while any file is read ahead.
+It takes no lock, because Python may fork at any moment.
+
+The same reads ran on another machine, with a load of 55 to 90. The extension was in the profile dev. The first row stands in for 0.7.0: it is the code above with the threshold off.
+
+| | core-seconds a GB, in all | over the first |
+|---|---|---|
+| a MiB at a time | 1.26, at 0.85 GB/s | |
+| reading ahead | 1.55 | 1.23 |
+| and [datanodes that lend spans](fewer-passes.md), and one copy less | 1.13 | 0.90 |
+| **and the free list** | 0.61 (0.51 to 0.76), at 4.8 GB/s | 0.48 |
+
+The aim was 0.65. These reads were from the reader's own machine.

@@ -48,7 +48,7 @@ These are single runs of `links`, under a load of 40 to 130 on 32 cores.
 - **Judging a peer only by how fast it sends**, as the prototype did. With every tenth link at a third, half of 48 readers took 30.8 s, against 19.4 s with none slow. A slow machine that reads too has its own link full of its own reads.
   So the pieces that it owns reach it late, which looks like a wait for its source, and is not held against it. Longer rests and lower thresholds left the median of 32 readers at 12.6 to 14.8 s.
   Now each datanode tells how long pieces take to reach it, which gave 10.1 s, against 9.9 s with none slow.
-- **That second detector has false alarms**: 121 in one run with no slow machine, at a factor of 2.5. We could not measure a cost: the median was 9.9 s with them, 9.6 s with the detector off, and 9.1 s at a factor of 4. The factor is 3.
+- **That second detector has false alarms**: 121 in one run with no slow machine, at a factor of 2.5. We could not measure a cost: the median was 9.9 s with them, 9.6 s with the detector off, and 9.1 s at a factor of 4. The factor was 3. At full size most alarms were false, so [both detectors were changed](slow-datanodes.md#one-file-for-all).
 - **Fetching only 4 MiB ahead** changed nothing on 32 machines, whose routes have at most four hops. It is 16 MiB for the eight hops of 500, which was not measured.
 
 ## What is left
