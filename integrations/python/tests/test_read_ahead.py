@@ -28,7 +28,8 @@ def path(client, home):
 def test_reading_in_order_opens_one_stream_and_jumping_opens_none(client, path):
     files = Counting(client._native.consistent())
     ahead = _read_ahead.ReadAhead(path)
-    assert b"".join(piece for offset in range(0, len(DATA), MIB) for piece in ahead.read(files, offset, MIB)) == DATA
+    pieces = [piece for offset in range(0, len(DATA), MIB) for piece in ahead.read(files, offset, MIB)]
+    assert b"".join(map(bytes, pieces)) == DATA
     assert files.calls == ["read"] * 4 + ["stream"]
     for offset in 3 * MIB, 9 * MIB, 0:
         assert ahead.read(files, offset, MIB) == [DATA[offset : offset + MIB]]
