@@ -31,6 +31,13 @@ Each was switched off in a build that had all the others, and run alternately wi
 | **Spans.** A datanode sends a whole part from the page cache without reading it, and only the reader checks it. | `cat` over TLS; local | 1.57; 0.93 | 1.32; 0.53 |
 | **Writes to one's own machine** go by its Unix socket, as reads did. | `put`, all three copies | 5.11 | 3.24 |
 
+## Beside other work, and beside HDFS
+
+In three alternate runs of `lone-streams`, a `put` of 4 KiB beside a large one took 75, 51 and 117 ms before, and 35, 97 and 70 now. That shows no loss, but the noise could hide one. The analysts' waits were not measured.
+
+Earlier comparisons had pactfs encrypt and HDFS not. `verify/peers/compare stream` now runs HDFS both ways. [The manual](../docs/benchmarks.md#moving-bytes) has the runs of 2 GiB. With both encrypting, pactfs wrote 1.2 to 1.9 times as fast in the three pairs, and read 1.1 to 1.5 times.
+With a quarter of the data the medians were 2.0 and 1.7, and 1.6 and 1.5 with HDFS's cipher off. Such short runs are unfair to a JVM. We did not look at HDFS's packets to see that they were encrypted, but it wrote a third more slowly with the setting.
+
 ## The sum
 
 [An earlier entry](faster-writes.md#the-digest-not-changed) refused a keyed digest, because its key could never change. So the sum has two halves. A short unkeyed hash of the chunks' CRCs serves scrubbing and repair, and needs no key.
