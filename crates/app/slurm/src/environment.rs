@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 
@@ -14,6 +15,12 @@ const LOGIN_VARIABLES: [&str; 4] = ["HOME", "USER", "LOGNAME", "SHELL"];
 pub const EXPORT_VARIABLE: &str = "SLURM_EXPORT_ENV";
 /// Has the same, if `sbatch` has set that and not its user. Otherwise it is empty.
 pub const JOBS_EXPORT_VARIABLE: &str = "PACTFS_JOB_EXPORT";
+/// Tells `srun` that the job which its variables describe is on another machine. A job that is submitted does not inherit it.
+pub const ALLOCATION_VARIABLE: &str = "SLURM_JOB_IS_REMOTE";
+
+pub fn variable<T: FromStr>(name: &str) -> Option<T> {
+    std::env::var(name).ok()?.parse().ok()
+}
 
 /// Slurm's own variables always pass, and so do those that a login sets.
 pub fn exported(own: &Environment, export: &str) -> Result<Environment> {

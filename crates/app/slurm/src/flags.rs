@@ -56,6 +56,11 @@ pub fn one_node(text: &str) -> Result<u32> {
     is_one.then_some(1).ok_or_else(|| anyhow!("a job has one machine"))
 }
 
+/// For a flag of which only one value can be honoured.
+pub fn only(value: &'static str, why: &'static str) -> impl Fn(&str) -> Result<String, &'static str> + Clone {
+    move |text| text.eq_ignore_ascii_case(value).then(|| text.to_owned()).ok_or(why)
+}
+
 pub fn positive(text: &str) -> Result<u32> {
     text.parse().ok().filter(|&count| count > 0).ok_or_else(|| anyhow!("give a whole number above 0"))
 }

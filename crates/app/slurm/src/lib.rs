@@ -4,10 +4,12 @@
 //!
 //! | module | owns |
 //! |---|---|
-//! | `sbatch`, `srun`, `squeue`, `sacct`, `scancel`, `scontrol`, `sinfo` | one command each |
+//! | `sbatch`, `srun`, `salloc`, `squeue`, `sacct`, `scancel`, `scontrol`, `sinfo` | one command each |
+//! | `submission` | describing and submitting a job, for the first three |
+//! | `terminal` | joining a user's streams to a command on a worker |
 //! | `syntax` | how Slurm spells times, sizes, arrays, dependencies and signals |
 //! | `report` | columns, and what goes in them |
-//! | `flags`, `selection`, `environment` | what several commands' flags share |
+//! | `flags`, `selection`, `environment`, `step` | what several commands' flags share |
 //! | `login` | what the program provides |
 
 #![deny(unsafe_code)]
@@ -17,6 +19,7 @@ mod flags;
 mod login;
 mod report;
 mod sacct;
+mod salloc;
 mod sbatch;
 mod scancel;
 mod scontrol;
@@ -24,7 +27,10 @@ mod selection;
 mod sinfo;
 mod squeue;
 mod srun;
+mod step;
+mod submission;
 mod syntax;
+mod terminal;
 
 use std::ffi::OsString;
 
@@ -35,7 +41,7 @@ pub use crate::login::Login;
 pub use crate::syntax::duration::parse_limit as parse_time_limit;
 pub use crate::syntax::memory::parse as parse_memory;
 
-pub const COMMANDS: [&str; 7] = ["sbatch", "srun", "squeue", "sacct", "scancel", "scontrol", "sinfo"];
+pub const COMMANDS: [&str; 8] = ["sbatch", "srun", "salloc", "squeue", "sacct", "scancel", "scontrol", "sinfo"];
 
 /// Runs one of [`COMMANDS`], and gives its exit code.
 pub async fn run(command: &str, words: &[OsString], login: &dyn Login) -> Result<u8> {
@@ -49,7 +55,8 @@ pub async fn run(command: &str, words: &[OsString], login: &dyn Login) -> Result
 async fn dispatch(command: &str, words: &[OsString], login: &dyn Login) -> Result<u8> {
     match command {
         "sbatch" => return sbatch::run(words, login).await,
-        "srun" => return srun::run(parse(words)?, login),
+        "srun" => return srun::run(words, login).await,
+        "salloc" => return salloc::run(parse(words)?, login).await,
         "squeue" => squeue::run(parse(words)?, login).await?,
         "sacct" => sacct::run(parse(words)?, login).await?,
         "scancel" => scancel::run(parse(words)?, login).await?,

@@ -53,9 +53,9 @@ impl SchedulerLink {
             (self.favourite.load(Ordering::Relaxed), Notify::new(), AtomicU32::new(0));
         let keep_asking = async |index: usize| {
             if index != favourite {
-                _ = self.host.timeout(HEAD_START, turned_down.notified()).await;
+                _ = self.host.timeout(HEAD_START + request.extra_hold_time(), turned_down.notified()).await;
             }
-            let (mut gap, mut limit) = (RETRY_BACKOFF.first, SILENCE_MAX);
+            let (mut gap, mut limit) = (RETRY_BACKOFF.first, SILENCE_MAX + request.extra_hold_time());
             loop {
                 in_doubt.fetch_add(1, Ordering::Relaxed);
                 let give_up = async {

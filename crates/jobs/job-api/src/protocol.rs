@@ -34,7 +34,7 @@ use crate::report::{AttemptReport, JobStatus, Origin, Rival, SchedulerStatus};
 use crate::resources::Resources;
 use crate::runs::{Generation, Recipe, Saving, Starved};
 use crate::runs::{PushPlan, Routes, RoutesId, RunId};
-use crate::scripts::{ScriptOrder, ScriptRequest, ScriptResponse, ScriptUpdate};
+use crate::scripts::{EXCHANGE_HOLD_TIME, ScriptOrder, ScriptRequest, ScriptResponse, ScriptUpdate};
 use crate::spec::Mistake;
 use crate::win::Win;
 
@@ -195,6 +195,14 @@ impl Request {
             | Self::Script { fence, .. }
             | Self::SetQueue { fence, .. } => fence.as_deref(),
             _ => None,
+        }
+    }
+
+    /// How much longer than others a working scheduler may take to answer it.
+    pub fn extra_hold_time(&self) -> Duration {
+        match self {
+            Self::Script { request: ScriptRequest::Exchange(_), .. } => EXCHANGE_HOLD_TIME,
+            _ => Duration::ZERO,
         }
     }
 

@@ -15,8 +15,8 @@ use crate::link::SchedulerLink;
 use crate::protocol::{Refusal, Request, Response};
 use crate::report::SchedulerStatus;
 use crate::scripts::{
-    ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
-    ScriptStatus,
+    Exchange, Exchanged, ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse,
+    ScriptSpec, ScriptStatus,
 };
 
 const OUTAGE_RETRY_GAP: Duration = Duration::from_secs(1);
@@ -115,6 +115,13 @@ impl ScriptClient {
     pub async fn sample(&self) -> Result<Vec<ScriptStatus>> {
         match self.ask(ScriptRequest::Sample).await? {
             ScriptResponse::Listed { scripts, .. } => Ok(scripts),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn exchange(&self, exchange: Exchange) -> Result<Exchanged> {
+        match self.ask(ScriptRequest::Exchange(exchange)).await? {
+            ScriptResponse::Exchanged(answer) => Ok(answer),
             _ => Err(unexpected()),
         }
     }

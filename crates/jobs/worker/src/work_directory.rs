@@ -182,7 +182,11 @@ impl WorkDirectory {
     pub fn path_for_script(&self, own: Option<&OsStr>) -> OsString {
         let tasks = || self.environment.iter().rfind(|(name, _)| name == "PATH").expect("it is always set").1.clone();
         let rest = own.map_or_else(tasks, |own| self.path_before(own));
-        [self.folder.join("bin").join(program::SLURM_FOLDER).into_os_string(), rest].join(":".as_ref())
+        [self.slurm_commands().into_os_string(), rest].join(":".as_ref())
+    }
+
+    pub fn slurm_commands(&self) -> PathBuf {
+        self.folder.join("bin").join(program::SLURM_FOLDER)
     }
 
     /// Starts bash in `folder`, with no arguments. A `memory_bytes` of 0 is no limit.

@@ -139,7 +139,7 @@ pub enum Command {
     Job(job::JobCommand),
     #[command(subcommand)]
     Queue(queue::QueueCommand),
-    /// Put sbatch, srun, squeue, sacct, scancel, scontrol and sinfo in a folder
+    /// Put sbatch, srun, salloc, squeue, sacct, scancel, scontrol and sinfo in a folder
     SlurmCommands(slurm::SlurmCommandsArgs),
     /// Show the job and task that made a file, with its command and inputs as far as you may see those
     Why(why::WhyArgs),

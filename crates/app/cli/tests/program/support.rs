@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_pactfs");
 /// Only a hang should reach this, even on two busy cores.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// No jobs, and blocks so small that little data makes many.
 pub fn small() -> ClusterShape {

@@ -15,11 +15,13 @@
 //! | `status` | what users are told, and how they select scripts |
 //! | `protocol` | what users ask of the scheduler |
 //! | `run` | what the scheduler and a worker tell each other |
+//! | `terminal` | what `srun` and its command on a worker tell each other |
 
 mod protocol;
 mod run;
 mod spec;
 mod status;
+mod terminal;
 
 pub use protocol::{ScriptAction, ScriptPage, ScriptRequest, ScriptResponse};
 pub use run::{
@@ -31,3 +33,6 @@ pub use spec::{
     ScriptSignal, ScriptSpec, SignalTarget, UNLIMITED, Warning, WorkerSize,
 };
 pub use status::{ArrayTask, MIN_JOB_AGE, PendingReason, ScriptExit, ScriptFilter, ScriptState, ScriptStatus};
+pub use terminal::{
+    EXCHANGE_HOLD_TIME, Exchange, Exchanged, SERVE_TERMINAL_FLAG, TERMINAL_STATE_BYTES_MAX, TerminalEnd, TerminalId,
+};

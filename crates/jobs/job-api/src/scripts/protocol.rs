@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::spec::{ScriptBody, ScriptId, ScriptRef, ScriptSignal, ScriptSpec};
 use super::status::{ScriptFilter, ScriptStatus};
+use super::terminal::{Exchange, Exchanged};
 use crate::report::SchedulerStatus;
 
 /// A `nonce` tells a repeat from a new request. Since format 4.
@@ -23,6 +24,8 @@ pub enum ScriptRequest {
     Overview,
     /// Answered by `Listed`: a few that run, that wait, that have just ended, and that have lately failed.
     Sample,
+    /// Only from the script's owner, or from its run. Answered by `Exchanged`. Since format 8.
+    Exchange(Exchange),
 }
 
 /// Since format 4.
@@ -38,6 +41,8 @@ pub enum ScriptResponse {
     Acted(u64),
     Body(ScriptBody),
     Overview(Box<SchedulerStatus>),
+    /// Since format 8.
+    Exchanged(Exchanged),
 }
 
 /// It leaves alone a script in whose state it means nothing. Since format 4.

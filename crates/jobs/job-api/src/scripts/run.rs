@@ -52,6 +52,8 @@ pub enum ScriptOrder {
     Release(ScriptRunId),
     /// Its time limit has been changed. It may come twice. Since format 8.
     Limit(ScriptRunId, Option<Duration>),
+    /// Start the worker's end of the terminal of this number, beside the script. It may come twice, and counts once. Since format 8.
+    Attach(ScriptRunId, u64),
 }
 
 /// So many of a run's last signals are kept for a worker that is out of touch.
@@ -119,10 +121,12 @@ impl ScriptRun {
         let folder = warrant.run_folder().expect("it is a run's warrant");
         format!("{folder}/won").parse().expect("it is a path")
     }
+}
 
+impl ScriptStatus {
     /// Slurm's variables that the submitter could not know. They replace any of the same name in the body's environment.
     pub fn variables(&self) -> Vec<(&'static str, String)> {
-        let ScriptStatus { id, task, user, spec, restarts, worker, .. } = &self.status;
+        let ScriptStatus { id, task, user, spec, restarts, worker, .. } = self;
         let worker = worker.map(|name| name.to_string()).unwrap_or_default();
         let mut all = vec![
             ("SLURM_JOB_NAME", spec.name.clone()),

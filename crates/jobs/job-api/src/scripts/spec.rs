@@ -75,6 +75,9 @@ pub struct ScriptSpec {
     /// Its queue's limit, or 0, which the scheduler fills in. It binds a script that reserves no memory.
     #[serde(with = "pactfs_types::format::Since::<8>")]
     pub memory_max_bytes: u64,
+    /// Whether it runs what its user's terminal says, in place of its body's script. It is cancelled if that user goes.
+    #[serde(with = "pactfs_types::format::Since::<8>")]
+    pub is_interactive: bool,
 }
 
 /// Since format 7.
@@ -176,6 +179,7 @@ impl Default for ScriptSpec {
             only_on: Vec::new(),
             or_on_size: None,
             memory_max_bytes: 0,
+            is_interactive: false,
             begin_ms: None,
             time_limit: None,
             warning: None,

@@ -10,8 +10,8 @@ use pactfs_job_api::protocol::Refusal;
 use pactfs_job_api::queues::DEFAULT_QUEUE;
 use pactfs_job_api::record::{decode, encode};
 use pactfs_job_api::scripts::{
-    ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef, ScriptRequest, ScriptResponse, ScriptSpec,
-    ScriptState, UNLIMITED,
+    EXCHANGE_HOLD_TIME, Exchange, Exchanged, ScriptAction, ScriptBody, ScriptFilter, ScriptId, ScriptRef,
+    ScriptRequest, ScriptResponse, ScriptSpec, ScriptState, TerminalEnd, UNLIMITED,
 };
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::delegation::Warrant;
@@ -47,7 +47,11 @@ impl Active {
         let answer = self.serve_script(peer, run, request).await;
         // Any other answer may rest on a table that a successor has changed, and an engine takes an unknown job for dead.
         let is_of_a_commit = matches!(answer, Ok(ScriptResponse::Submitted(_) | ScriptResponse::Acted(_)));
-        match is_of_a_commit || lease::check(&self.ledger.client, self.ledger.term, Duration::MAX).await == Ok(true) {
+        let is_relayed = matches!(answer, Ok(ScriptResponse::Exchanged(Exchanged::Open { .. })));
+        match is_of_a_commit
+            || is_relayed
+            || lease::check(&self.ledger.client, self.ledger.term, Duration::MAX).await == Ok(true)
+        {
             true => Ok(answer?),
             false => Err(Refusal::Standby),
         }
@@ -92,6 +96,7 @@ impl Active {
             ScriptRequest::Body(script) => {
                 ScriptResponse::Body(self.script_body(self.find_body(&caller, script)?).await?)
             }
+            ScriptRequest::Exchange(exchange) => ScriptResponse::Exchanged(self.relay(&caller, run, exchange).await?),
             ScriptRequest::Sample => self.sample_scripts(&caller),
             ScriptRequest::Overview => {
                 // Its caller chooses among the workers, and just after a takeover most have yet to enrol.
@@ -102,6 +107,14 @@ impl Active {
                 ScriptResponse::Overview(Box::new(self.overview_for(&caller.user().expect("it is a user's key"))))
             }
         })
+    }
+
+    async fn relay(&self, caller: &Identity, run: Option<&Warrant>, exchange: Exchange) -> Result<Exchanged> {
+        let Some(released) = self.board.lock().post_to_terminal(caller, run, &exchange)? else {
+            return Ok(Exchanged::Ended);
+        };
+        _ = self.host.timeout(EXCHANGE_HOLD_TIME, released).await;
+        Ok(self.board.lock().scripts.switchboard.answer(&exchange))
     }
 
     /// The key with whose rights the request is served.
@@ -115,8 +128,11 @@ impl Active {
                 let submission =
                     submission.ok_or_else(|| Error::denied("this run of a script has ended, or was given up"))?;
                 self.revocations.check(&submission.submitter)?;
-                if submission.spec.atomic && matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. })
-                {
+                let has_effects = match request {
+                    ScriptRequest::Exchange(exchange) => exchange.end == TerminalEnd::User,
+                    _ => matches!(request, ScriptRequest::Submit { .. } | ScriptRequest::Act { .. }),
+                };
+                if submission.spec.atomic && has_effects {
                     return Err(Error::denied(
                         "an atomic script may not submit or change jobs, since that could not be undone",
                     ));
@@ -152,6 +168,9 @@ impl Active {
     ) -> Result<ScriptChange> {
         if spec.queue.is_empty() {
             spec.queue = DEFAULT_QUEUE.to_owned();
+        }
+        if spec.is_interactive {
+            self.await_format(Format(8), "interactive work").await?;
         }
         // Only the registry knows a user's groups, and asking it takes a round trip.
         let user = match self.read(|board| board.shares.queue(&spec.queue).is_some_and(|queue| queue.group.is_some())) {

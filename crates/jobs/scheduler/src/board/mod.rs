@@ -25,6 +25,7 @@
 //! | `script_packing`, `backfilling`, with `gaps` | keeping workers full, while wide scripts wait too |
 //! | `script_presence` | the runs of scripts that workers hold, or have lost |
 //! | `script_batches` | what is to be committed about scripts, and what follows from that |
+//! | `terminals` | who may attach to a script |
 //! | `log_tails` | the stderr of running attempts, for people to read |
 //! | `runs` | runs that are wanted, saved or lost |
 //! | `pushes` | shuffles that begin while their maps run |
@@ -57,6 +58,7 @@ mod script_placing;
 mod script_presence;
 pub(crate) mod script_state;
 mod spare_slots;
+mod terminals;
 mod timelines;
 mod updates;
 mod waits;
@@ -189,6 +191,7 @@ impl Board {
         self.congestion.tick(committing, self.live.len() as f32 / self.fleet.workers.len().max(1) as f32);
         self.review_silent_workers();
         self.tick_scripts();
+        self.tick_terminals();
         self.review_confined_tasks();
         self.save_runs_at_risk();
         self.send_push_plans();

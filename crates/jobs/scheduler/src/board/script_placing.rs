@@ -213,6 +213,12 @@ impl Board {
         let scripts = &mut self.scripts;
         if scripts.table.has(id) {
             scripts.lines.refile(&scripts.table, id, scripts.placed.contains_key(&id), self.now);
+            let submission = scripts.table.submission(id);
+            if scripts.table.script(id).state.is_final() {
+                scripts.switchboard.close_all_of(id);
+            } else if submission.spec.is_interactive {
+                scripts.switchboard.expect(id, &submission.submitter.name);
+            }
             if scripts.table.is_hopeless(id) && scripts.doomed.insert(id) {
                 scripts.wake.notify_one();
             }

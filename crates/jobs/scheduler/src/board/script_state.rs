@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use super::gaps::Backfill;
 use crate::scripts::events::BodyPlace;
 use crate::scripts::lines::{LineId, Lines};
+use crate::scripts::switchboard::Switchboard;
 use crate::scripts::table::ScriptTable;
 
 const ENDS_SEARCHED_MAX: usize = 10_000;
@@ -25,6 +26,7 @@ pub(crate) struct Scripts {
     pub wake: Arc<Notify>,
     /// For the caller of a step to take.
     pub deliveries: Vec<Delivery>,
+    pub switchboard: Switchboard,
     pub(super) is_loaded: bool,
     pub(super) lines: Lines,
     pub(super) backfill: Backfill,

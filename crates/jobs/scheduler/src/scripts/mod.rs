@@ -18,6 +18,7 @@
 //! | `requests`, with `queue_limits` | turning a user's request into an event, or refusing it |
 //! | `lines` | the scripts that could start now, in order |
 //! | `timetable` | by when a worker's scripts must have ended |
+//! | `switchboard` | relaying terminals |
 
 mod answers;
 pub(crate) mod compaction;
@@ -32,5 +33,6 @@ pub(crate) mod requests;
 pub(crate) mod script;
 pub(crate) mod selection;
 pub(crate) mod shape;
+pub(crate) mod switchboard;
 pub(crate) mod table;
 pub(crate) mod timetable;

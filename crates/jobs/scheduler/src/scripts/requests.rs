@@ -58,6 +58,8 @@ impl CheckedSpec {
             format!("a script needs from 1 to {} cores", Resources::CORES_MAX)
         } else if spec.dependencies.singleton && spec.dependencies.any {
             "singleton cannot be joined to other dependencies by ?".to_owned()
+        } else if spec.is_interactive && (spec.requeue || spec.array.is_some()) {
+            "an interactive script runs once".to_owned()
         } else if !spec.folder.starts_with('/') {
             "a script's folder must be an absolute path".to_owned()
         } else if spec_bytes > SPEC_BYTES_MAX {

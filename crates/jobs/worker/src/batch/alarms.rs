@@ -52,6 +52,7 @@ pub(super) async fn sound(
             ScriptOrder::Stop(_) => terminate(ScriptVerdict::Stopped),
             ScriptOrder::Signal(_, signal, _) => _ = supervisor.send(Interruption::Signal(signal)),
             ScriptOrder::Limit(_, changed) => limit = changed,
+            ScriptOrder::Attach(_, terminal) => _ = supervisor.send(Interruption::Attach(terminal)),
             ScriptOrder::Run(_) | ScriptOrder::Release(_) => {}
         }
     }

@@ -14,8 +14,8 @@ use pactfs_client::{
 };
 use pactfs_host::Host;
 use pactfs_job_api::scripts::{
-    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptOrder, ScriptRun, ScriptSpec,
-    ScriptVerdict,
+    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, SERVE_TERMINAL_FLAG, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptOrder,
+    ScriptRun, ScriptSpec, ScriptVerdict,
 };
 use pactfs_job_api::{Counted, ScriptClient};
 use pactfs_mount::{HostedMount, Scope};
@@ -192,11 +192,18 @@ impl PreparedRun {
             empties_logs: !spec.append,
             is_atomic: spec.atomic,
             login_mounts: login_mounts.map(|(_, paths)| paths.clone()).unwrap_or_default(),
+            srun: self.processes.work_directory.slurm_commands().join("srun").into(),
+        };
+        let (program, arguments) = match spec.is_interactive {
+            true => (batch.srun.clone(), vec![SERVE_TERMINAL_FLAG.into(), "0".into()]),
+            false => {
+                (self.script.clone().into(), body.arguments.iter().map(|word| OsStr::from_bytes(word).into()).collect())
+            }
         };
         let memory_bytes = if spec.needs.memory_bytes > 0 { spec.needs.memory_bytes } else { spec.memory_max_bytes };
         Launch {
-            program: self.script.clone().into(),
-            arguments: body.arguments.iter().map(|word| OsStr::from_bytes(word).into()).collect(),
+            program,
+            arguments,
             environment,
             batch: Some(batch),
             ..self.processes.work_directory.launch(&self.home, memory_bytes)
@@ -224,7 +231,7 @@ impl PreparedRun {
         set(RUN_VARIABLE, self.fence.clone().into());
         set(TROUBLE_VARIABLE, self.trouble.reports.clone().into());
         set(STEPS_VARIABLE, self.script.with_file_name(STEPS_FILE).into());
-        self.run.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
+        self.run.status.variables().into_iter().for_each(|(name, value)| set(name, value.into()));
         for (name, numbers) in self.devices.variables() {
             set(name, numbers.into());
             if name == "PACTFS_GPU" && !numbers.is_empty() {

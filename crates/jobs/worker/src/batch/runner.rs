@@ -119,7 +119,14 @@ async fn run_to_end(
     ordered: UnboundedReceiver<ScriptOrder>,
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
-    if run.spec().atomic { atomic::run(run, ordered, ending).await } else { everyday::run(run, ordered, ending).await }
+    if !run.spec().atomic {
+        return everyday::run(run, ordered, ending).await;
+    }
+    atomic::run(run, ordered, ending).await.map_err(|error| match error {
+        // What was typed cannot be run again.
+        AttemptError::Conflicted(why, _) if run.spec().is_interactive => AttemptError::Failed(why),
+        other => other,
+    })
 }
 
 /// `so_far` is how its process ended. One that has had its time, or too much memory, must not be run again.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, WaryListener};
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
-use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest};
+use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest, TERMINAL_STATE_BYTES_MAX};
 use pactfs_types::{Error, Result, TxnId, wire};
 use tokio::net::UnixListener;
 use tokio::sync::{Semaphore, watch};
@@ -95,10 +95,16 @@ impl Caller {
             if size.message_bytes > 0 {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            let _turn = turns.acquire().await;
+            let mut turn = turns.acquire().await.ok();
             let body = connection.read(size.body_bytes).await?;
             let response = match ENCODING.apply(|| wire::decode_within(&body, wire::USER_VALUES_MAX)) {
-                Ok((request, _)) => self.answer(request).await,
+                Ok((request, _)) => {
+                    // Each terminal has one of these waiting at all times.
+                    let is_held =
+                        matches!(&request, RunRequest::Scheduler(it) if matches!(**it, ScriptRequest::Exchange(_)));
+                    turn.take_if(|_| is_held && body.len() <= 2 * TERMINAL_STATE_BYTES_MAX);
+                    self.answer(request).await
+                }
                 Err(why) => Err(Error::invalid(format!("this script's worker cannot read the request: {why}"))),
             };
             connection.send(&(), &[ENCODING.encode(&response)]).await?;

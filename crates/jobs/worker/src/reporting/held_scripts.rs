@@ -90,7 +90,10 @@ impl HeldScripts {
         let run = match *order {
             ScriptOrder::Run(_) => return,
             ScriptOrder::Release(run) => return drop(self.table.lock().held.remove(&run)),
-            ScriptOrder::Stop(run) | ScriptOrder::Signal(run, ..) | ScriptOrder::Limit(run, _) => run,
+            ScriptOrder::Stop(run)
+            | ScriptOrder::Signal(run, ..)
+            | ScriptOrder::Limit(run, _)
+            | ScriptOrder::Attach(run, _) => run,
         };
         if let Some(Executor::This { orders, .. }) = self.table.lock().held.get(&run).map(|it| &it.executor) {
             _ = orders.send(order.clone());

@@ -135,7 +135,7 @@ impl Descendants {
         self.children()
     }
 
-    pub(crate) fn signal_some(&self, sent: Signal, is_meant: impl Fn(Pid) -> bool) {
+    pub fn signal_some(&self, sent: Signal, is_meant: impl Fn(Pid) -> bool) {
         let meant = Vec::from_iter(self.walk(|_, _| {}).into_iter().filter(|&(pid, _)| is_meant(pid)));
         meant.into_iter().rev().for_each(|(pid, parent)| signal(pid, parent, sent));
     }

@@ -2,7 +2,7 @@
 //! follow.
 
 use std::ffi::{CString, OsStr, OsString};
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -11,6 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use pactfs_job_api::scripts::SERVE_TERMINAL_FLAG;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Gid, Pid, Resource, Rlimit, Uid};
 use rustix::thread::CpuSet;
@@ -99,6 +100,8 @@ pub(crate) struct BatchStart {
     pub is_atomic: bool,
     /// As [`LOGIN_MOUNTS_VARIABLE`](pactfs_job_api::scripts::LOGIN_MOUNTS_VARIABLE) has them.
     pub login_mounts: OsString,
+    /// The worker's own `srun`, which serves terminals.
+    pub srun: OsString,
 }
 
 /// The account that a command runs under, in place of the worker's own.
@@ -166,6 +169,25 @@ impl Launch {
             Some(batch) => batch.clone().spawn(command),
             None => Ok(Pid::from_child(&command.spawn()?)),
         }
+    }
+
+    /// Starts a terminal's far end beside a batch script, with all that the script has. In a session of its own it is a daemon,
+    /// so the script's end does not wait for it.
+    pub fn spawn_terminal(&self, terminal: u64, cgroup: Option<&Cgroup>) -> io::Result<Pid> {
+        let batch = self.batch.clone().ok_or(io::ErrorKind::InvalidInput)?;
+        let null = || File::options().read(true).write(true).open("/dev/null").map(OwnedFd::from);
+        let mut command = self.command(&batch.srun, &[null()?, null()?, null()?], cgroup)?;
+        command.args([SERVE_TERMINAL_FLAG, &terminal.to_string()]);
+        let our_group = rustix::process::getpgrp();
+        // SAFETY: both are bare system calls. The leader of a group could not begin a session.
+        unsafe {
+            command.pre_exec(move || {
+                Ok(rustix::process::setpgid(None, Some(our_group))
+                    .and_then(|()| rustix::process::setsid())
+                    .map(drop)?)
+            });
+        }
+        BatchStart { folder: "/".to_owned(), logs: None, ..batch }.spawn(command)
     }
 
     /// Gives nothing if the program has not started. Bash then looks further, runs it as a script, or says what is wrong.

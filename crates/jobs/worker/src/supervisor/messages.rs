@@ -39,6 +39,8 @@ pub(crate) enum Interruption {
     Signal(ScriptSignal),
     /// TERM for all of its processes, and later KILL.
     Terminate,
+    /// Start the far end of this terminal beside it, unless that has been done.
+    Attach(u64),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -33,6 +33,7 @@ pub(crate) mod pool;
 pub(crate) mod procfs;
 pub(crate) mod strays;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -185,6 +186,8 @@ impl Supervision {
                     command,
                     descendants,
                     meter: UsageMeter::new(launch.limits, launch.folder.as_ref(), cgroup.as_ref()),
+                    cgroup: cgroup.as_ref(),
+                    terminals: BTreeSet::new(),
                     disks,
                     started,
                     cpu_before: reaped_cpu(),
@@ -272,6 +275,9 @@ struct WatchedCommand<'a> {
     command: Pid,
     descendants: Descendants,
     meter: UsageMeter<'a>,
+    cgroup: Option<&'a Cgroup>,
+    /// Those that have been attached.
+    terminals: BTreeSet<u64>,
     disks: DiskWatch,
     started: Instant,
     /// The CPU time of this supervisor's earlier commands.
@@ -367,10 +373,21 @@ impl WatchedCommand<'_> {
     }
 
     fn interrupt(&mut self, interruption: Interruption) {
-        let Interruption::Signal(ScriptSignal { number, target }) = interruption else {
-            self.kill_at.get_or_insert(Instant::now() + KILL_WAIT);
-            return self.descendants.terminate_all();
-        };
+        match interruption {
+            Interruption::Signal(signal) => self.signal(signal),
+            Interruption::Terminate => {
+                self.kill_at.get_or_insert(Instant::now() + KILL_WAIT);
+                self.descendants.terminate_all();
+            }
+            Interruption::Attach(terminal) if self.kill_at.is_some() || self.terminals.contains(&terminal) => {}
+            // After a failure the order comes again.
+            Interruption::Attach(terminal) => {
+                self.terminals.extend(self.launch.spawn_terminal(terminal, self.cgroup).ok().map(|_| terminal));
+            }
+        }
+    }
+
+    fn signal(&self, ScriptSignal { number, target }: ScriptSignal) {
         let is_meant = |pid| match target {
             SignalTarget::Shell => pid == self.command,
             SignalTarget::Steps => procfs::has_variable(pid, STEP_MARK),

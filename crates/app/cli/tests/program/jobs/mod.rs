@@ -50,6 +50,7 @@ mod script_log;
 mod script_output;
 mod script_runs;
 mod script_steps;
+mod script_terminals;
 mod sealing;
 mod site_path;
 mod skipping;

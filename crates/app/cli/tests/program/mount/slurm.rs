@@ -100,7 +100,6 @@ fn exclusive_steps_take_turns_and_several_tasks_are_refused() {
     assert_eq!(login.try_sh("sbatch -W -n2 -o log steps").code, Some(1));
     let refusal = "srun: error: --ntasks is 2, but srun runs only one task; give it -n1";
     assert_eq!(login.sh("cat step?.1 log"), format!("alone\nalone\nalone\n4\n{refusal}\n"));
-    login.try_sh("srun true").failed(1, "only within a batch script");
 }
 
 #[test]
@@ -115,7 +114,7 @@ fn a_singleton_waits_for_every_earlier_job_of_its_name() {
 #[test]
 fn the_commands_replace_only_themselves() {
     let cluster = Cluster::stopped(small());
-    assert_eq!(cluster.sh("for _ in 1 2; do pactfs slurm-commands bin > /dev/null; done; ls -A bin | wc -l"), "7\n");
+    assert_eq!(cluster.sh("for _ in 1 2; do pactfs slurm-commands bin > /dev/null; done; ls -A bin | wc -l"), "8\n");
     cluster.try_sh("mkdir real; echo slurm > real/sinfo; pactfs slurm-commands real").failed(1, "real/sinfo exists");
     assert_eq!(cluster.sh("cat real/*"), "slurm\n");
 }

@@ -9,3 +9,4 @@ mod polling;
 mod random;
 mod site;
 mod slow_workers;
+mod terminals;

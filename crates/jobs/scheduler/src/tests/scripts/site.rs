@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use pactfs_job_api::job::Term;
 use pactfs_job_api::protocol::{Enrol, EnrolId, Enrolment, Order, SchedulerTimeouts};
 use pactfs_job_api::queues::DEFAULT_QUEUE;
-use pactfs_job_api::record::{decode, encode};
 pub use pactfs_job_api::scripts::ScriptState::*;
 pub use pactfs_job_api::scripts::*;
 use pactfs_job_api::{Counted, Resources};
-use pactfs_types::{Identity, NodeName, Result, Role};
+use pactfs_types::{Formats, Identity, NodeName, Result, Role};
 
 use crate::board::Board;
 use crate::clock::{Now, TICK};
@@ -39,10 +38,20 @@ pub struct ModelWorker {
     pub enrolment: Option<Enrolment>,
     /// The time limits that it has been told are changed.
     pub limits: BTreeMap<u64, Option<std::time::Duration>>,
+    pub attached: Vec<u64>,
     pub counted: Counted,
     cores: u32,
     process: u64,
     received: u64,
+}
+
+/// No format has been put in force in these tests.
+fn encode(record: &impl serde::Serialize) -> bytes::Bytes {
+    Formats::KNOWN.newest.encode(record)
+}
+
+fn decode<T: serde::de::DeserializeOwned>(record: &[u8]) -> Option<T> {
+    Formats::KNOWN.newest.decode(record).ok()
 }
 
 pub fn spec() -> ScriptSpec {
@@ -69,10 +78,11 @@ pub fn ending(verdict: ScriptVerdict) -> ScriptEnding {
 impl Site {
     pub fn new(cores: &[u32]) -> Self {
         let worker = |(nth, &cores)| {
-            let (held, stopped, enrolment, limits, counted, process, received) = Default::default();
+            let (held, stopped, enrolment, limits, attached, counted, process, received) = Default::default();
             ModelWorker {
                 name: format!("w{nth}").parse().unwrap(),
                 limits,
+                attached,
                 counted,
                 held,
                 stopped,
@@ -220,6 +230,7 @@ impl Site {
                 Order::Script(ScriptOrder::Stop(run)) => _ = worker.stopped.insert(run),
                 Order::Script(ScriptOrder::Release(run)) => _ = worker.held.remove(&run),
                 Order::Script(ScriptOrder::Limit(run, limit)) => _ = worker.limits.insert(run.script.0, limit),
+                Order::Script(ScriptOrder::Attach(_, terminal)) => worker.attached.push(terminal),
                 other => panic!("{other:?}"),
             }
         }

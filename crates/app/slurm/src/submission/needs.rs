@@ -7,7 +7,7 @@ use pactfs_job_api::queues::DEFAULT_QUEUE;
 use pactfs_job_api::scripts::{ScriptSpec, WorkerSize};
 use pactfs_job_api::{Resources, SchedulerStatus, WorkerStatus};
 
-use super::flags::Flags;
+use super::flags::JobFlags;
 use crate::syntax::gres::GPU;
 use crate::syntax::memory::MIB;
 
@@ -19,7 +19,7 @@ pub struct Needs {
     pub variables: Vec<(&'static str, u64)>,
 }
 
-pub fn of(flags: &Flags) -> Result<Needs> {
+pub fn of(flags: &JobFlags) -> Result<Needs> {
     let fits = flags.ntasks_per_node.is_none() || flags.ntasks <= flags.ntasks_per_node;
     ensure!(fits, "--ntasks is more than --ntasks-per-node, and a job has one machine");
     let mut counted = flags.gres.clone().unwrap_or_default();
@@ -62,12 +62,12 @@ pub fn of(flags: &Flags) -> Result<Needs> {
     Ok(Needs { resources: Resources { cores, memory_bytes }, counted, variables })
 }
 
-pub fn wants_whole_worker(flags: &Flags) -> bool {
+pub fn wants_whole_worker(flags: &JobFlags) -> bool {
     flags.exclusive || flags.mem == Some(0)
 }
 
 /// Ties the job to the commonest size of worker that suits it, and reserves all of such a worker's cores, or memory, or both.
-pub fn take_whole_worker(flags: &Flags, spec: &mut ScriptSpec, cluster: &SchedulerStatus) -> Result<()> {
+pub fn take_whole_worker(flags: &JobFlags, spec: &mut ScriptSpec, cluster: &SchedulerStatus) -> Result<()> {
     let name = if spec.queue.is_empty() { DEFAULT_QUEUE } else { &spec.queue };
     let queue = cluster.queues.iter().find(|queue| queue.name == name);
     let workers = cluster.workers.iter().filter(|worker| queue.is_none_or(|queue| queue.may_use(worker.name)));
@@ -102,6 +102,12 @@ mod tests {
     use super::*;
     use crate::flags::{parse, words};
 
+    #[derive(clap::Parser)]
+    struct Flags {
+        #[command(flatten)]
+        job: JobFlags,
+    }
+
     #[test]
     fn needs_are_summed_over_tasks_cores_and_gpus() {
         for (line, expected) in [
@@ -113,11 +119,14 @@ mod tests {
             ("-n3 --gpus-per-task=1 --mincpus=5", (5, 0, Some(3))),
             ("--gres=gpu:0", (1, 0, None)),
         ] {
-            let Needs { resources, counted, .. } = of(&parse(&words(line)).unwrap()).unwrap();
+            let Needs { resources, counted, .. } = of(&parse::<Flags>(&words(line)).unwrap().job).unwrap();
             assert_eq!((resources.cores, resources.memory_bytes / MIB, counted.get(GPU).copied()), expected, "{line}");
         }
         assert!(
-            of(&parse(&words("-n 8 --ntasks-per-node 4")).unwrap()).unwrap_err().to_string().contains("one machine")
+            of(&parse::<Flags>(&words("-n 8 --ntasks-per-node 4")).unwrap().job)
+                .unwrap_err()
+                .to_string()
+                .contains("one machine")
         );
     }
 }
