@@ -37,6 +37,7 @@ function drawTotals({ total }) {
   const tile = (value, label) => element("div", "", element("b", "", value), label);
   fill("totals", [
     tile(count(total.jobs), `jobs of ${count(total.tasks)} tasks`),
+    tile(count(total.scripts), "batch scripts"),
     tile(duration(total.slot_ms), `of slots, ${percent(total.cpu_ms, total.slot_ms)} of it on a CPU`),
     tile(meanWait(total), "queued, for each attempt"),
     tile(percent(wasted(total), total.slot_ms), "of slot time wasted"),
@@ -46,7 +47,13 @@ function drawTotals({ total }) {
   ]);
 }
 
+function describeScript({ script, name, user, scripts, submitted_ms, started_ms, slot_ms }) {
+  return `Batch job ${script}, ${name} of ${user}: ${duration(Math.max(0, started_ms - submitted_ms))} until it started. ` +
+    `${scripts === 1 ? "It" : `${count(scripts)} of its tasks`} held slots for ${duration(slot_ms)}.`;
+}
+
 function describeJob(job, now) {
+  if (job.script) return describeScript(job);
   const end = job.ended_ms ?? now, usage = { ...job.counters, attempts: job.attempts - job.attempts_running };
   return `${job.name} of ${job.user}: ${job.state}, ${duration(Math.max(0, end - job.submitted_ms))} in all, ` +
     `${duration(Math.max(0, (job.started_ms ?? end) - job.submitted_ms))} until it started. ` +
@@ -54,13 +61,15 @@ function describeJob(job, now) {
     `held slots for ${duration(usage.slot_ms)}, and wasted ${percent(wasted(job), usage.slot_ms)} of that.`;
 }
 
-// One band for each user, in which jobs that overlap take separate lanes. A job is grey until its first attempt.
-function drawJobTimeline({ jobs, total, from_ms: from, now_ms: now }, events, chosen, choose) {
+// One band for each user, in which jobs and scripts that overlap take separate lanes. A job is grey until its first attempt.
+function drawJobTimeline(night, events, chosen, choose) {
+  const { total, from_ms: from, now_ms: now } = night, jobs = [...night.jobs, ...night.scripts];
   const byState = Map.groupBy(jobs, (job) => job.state);
-  const legend = Object.entries(STATE_TONES).map(([state, tone]) => [tone, count(byState.get(state)?.length ?? 0), state]);
+  const legend = Object.entries(STATE_TONES).map(([state, tone]) => [tone, count(byState.get(state)?.length ?? 0), state === "published" ? "succeeded" : state]);
   const frame = begin(byId("job-timeline"), legend, from, now), { canvas, pen, x, right, bottom } = frame;
   timeAxis(frame, from, now, clock);
-  byId("night-note").textContent = jobs.length < total.jobs ? `the ${count(jobs.length)} largest jobs are drawn` : "";
+  const isCut = night.jobs.length < total.jobs || sum(night.scripts.map((bar) => bar.scripts)) < total.scripts;
+  byId("night-note").textContent = isCut ? `the ${count(jobs.length)} largest jobs and scripts are drawn` : "";
 
   const inOrder = jobs.toSorted((a, b) => a.submitted_ms - b.submitted_ms);
   const bands = [...Map.groupBy(inOrder, (job) => job.user)].sort().map(([user, its]) => {
@@ -84,7 +93,7 @@ function drawJobTimeline({ jobs, total, from_ms: from, now_ms: now }, events, ch
       pen.fillStyle = colour(STATE_TONES[job.state]);
       pen.fillRect(started, y, Math.max(2, ended - started - 1), height);
       if (height >= 10 && pen.measureText(job.name).width + 8 < ended - started) write(pen, job.name, started + 4, y + height / 2 + 1, "left", "page");
-      if (job.id === chosen) stroke(pen, [[left, y + height + 1], [Math.max(left + 2, ended), y + height + 1]], "text", { width: 1.5 });
+      if (job.id && job.id === chosen) stroke(pen, [[left, y + height + 1], [Math.max(left + 2, ended), y + height + 1]], "text", { width: 1.5 });
       bars.push({ job, rect: [left, y, Math.max(2, ended - left), height] });
     }
     top += lanes * laneHeight;
@@ -93,7 +102,7 @@ function drawJobTimeline({ jobs, total, from_ms: from, now_ms: now }, events, ch
   mark(frame, events, false);
   const under = ({ offsetX, offsetY }) => bars.find(({ rect: [x, y, w, h] }) => offsetX >= x - 1 && offsetX <= x + w + 1 && offsetY >= y && offsetY <= y + h)?.job;
   canvas.onmousemove = (mouse) => under(mouse) && (byId("job-note").textContent = describeJob(under(mouse), now));
-  canvas.onclick = (mouse) => under(mouse) && choose(under(mouse).id);
+  canvas.onclick = (mouse) => under(mouse)?.id && choose(under(mouse).id);
 }
 
 // Each user's part of one figure, stacked. What the workers have of it in all is a dashed line.
@@ -120,9 +129,9 @@ function drawStack(box, { occupancy, from_ms: from, now_ms: now }, events, users
 }
 
 function drawUsers({ users, total }) {
-  const headings = ["user", "jobs", "slot time", "", "on a CPU", "queued each", "read and written", "peak memory", "wasted"];
+  const headings = ["user", "jobs", "scripts", "slot time", "", "on a CPU", "queued each", "read and written", "peak memory", "wasted"];
   const rows = Object.entries(users).sort(([, a], [, b]) => b.slot_ms - a.slot_ms).map(([name, it]) => row(
-    name, count(it.jobs), duration(it.slot_ms), bar("blue", it.slot_ms, total.slot_ms), percent(it.cpu_ms, it.slot_ms),
+    name, count(it.jobs), count(it.scripts), duration(it.slot_ms), bar("blue", it.slot_ms, total.slot_ms), percent(it.cpu_ms, it.slot_ms),
     meanWait(it), size(it.moved_bytes), size(it.peak_memory_bytes), percent(wasted(it), it.slot_ms)));
   fill("users", [row(...headings.map(faint)), ...rows]);
 }

@@ -7,6 +7,7 @@
 mod history;
 mod logs;
 mod occupancy;
+mod script_accounts;
 mod scripts;
 mod usage;
 
@@ -20,7 +21,7 @@ use pactfs_host::{Host, Instant, Network, Task};
 use pactfs_job_api::job::JobName;
 use pactfs_job_api::protocol::WhichJob;
 use pactfs_job_api::scripts::ScriptStatus;
-use pactfs_job_api::{AttemptOutcome, JobClient, JobStatus, SchedulerStatus};
+use pactfs_job_api::{AttemptOutcome, JobClient, JobStatus, SchedulerStatus, ScriptClient};
 use pactfs_types::block_manager::{self, Space};
 use pactfs_types::config::Roster;
 use pactfs_types::coordinator::{self, OpenTransaction};
@@ -32,6 +33,7 @@ use serde_json::json;
 
 use self::history::{SAMPLE_GAP, StatusHistory};
 use self::occupancy::Occupancy;
+use self::script_accounts::{SPAN_MAX_MS, ScriptAccounts};
 use self::usage::Usage;
 use crate::backups::BackupWatch;
 use crate::http::{HttpRequest, HttpResponse};
@@ -43,7 +45,6 @@ const SURVEY_KEPT: Duration = Duration::from_millis(500);
 const KEPT_FOR_COST: u32 = 10;
 const JOBS_SHOWN: usize = 200;
 const JOBS_DRAWN: usize = 500;
-const SPAN_MAX_MS: u64 = 2 * 86_400_000;
 const TRANSACTIONS_SHOWN: usize = 5;
 
 pub struct Dashboard {
@@ -53,10 +54,11 @@ pub struct Dashboard {
     jobs: JobClient,
     history: Arc<Mutex<StatusHistory>>,
     occupancy: Arc<Mutex<Occupancy>>,
+    script_accounts: Arc<ScriptAccounts>,
     survey: CachedAnswer<LiveDetails>,
     ended_jobs: CachedAnswer<Vec<JobStatus>>,
     pub(crate) backups: BackupWatch,
-    _sampling: [Task; 2],
+    _sampling: [Task; 3],
 }
 
 /// What is asked for only while someone watches. Each part is missing if its node did not answer in time.
@@ -94,15 +96,30 @@ impl Dashboard {
     /// Begins to record the history. `network` must have a scheduler's identity.
     pub fn start(host: Host, network: Arc<dyn Network>, roster: Roster) -> Self {
         let jobs = JobClient::new(&host, &network, &roster, PATIENCE);
+        let patient = JobClient::new(&host, &network, &roster, ScriptClient::TIMEOUT).scripts();
         let client = Client::new(host.clone(), network, &roster, Options { timeout: PATIENCE, ..Options::default() });
         let (history, occupancy) = Default::default();
+        let script_accounts = Arc::<ScriptAccounts>::default();
         let sampling = [
+            host.spawn(script_accounts.clone().keep(host.clone(), patient)),
             host.spawn(keep_sampling(host.clone(), client.clone(), Arc::clone(&history))),
             host.spawn(keep_sampling_occupancy(host.clone(), jobs.clone(), Arc::clone(&occupancy))),
         ];
         let (survey, ended_jobs) = Default::default();
         let backups = BackupWatch::start(host.clone(), client.clone());
-        Self { host, roster, client, jobs, history, occupancy, survey, ended_jobs, backups, _sampling: sampling }
+        Self {
+            host,
+            roster,
+            client,
+            jobs,
+            history,
+            occupancy,
+            script_accounts,
+            survey,
+            ended_jobs,
+            backups,
+            _sampling: sampling,
+        }
     }
 
     pub(crate) async fn answer(&self, request: &HttpRequest, viewer: &Identity) -> Result<HttpResponse> {
@@ -161,24 +178,27 @@ impl Dashboard {
         }))
     }
 
-    /// All jobs that have run in the last `span_ms`, from the first one's submission on.
+    /// All jobs and scripts that have run in the last `span_ms`, from the first one's submission on.
     async fn night(&self, viewer: &User, span_ms: u64) -> HttpResponse {
+        self.script_accounts.wanted.notify_one();
         let ((survey, ended), now_ms) = (self.look_around().await, wall_ms(&self.host));
         let earliest_ms = now_ms.saturating_sub(span_ms);
         let is_shown = |job: &&JobStatus| job.ended_ms.is_none_or(|ended_ms| ended_ms >= earliest_ms);
         let mut jobs = Vec::from_iter(all_jobs(&survey, &ended).filter(is_shown));
-        let from_ms = jobs.iter().map(|job| job.submitted_ms).min().unwrap_or(0).max(earliest_ms);
+        let scripts = self.script_accounts.bars(earliest_ms);
+        let submissions = jobs.iter().map(|job| job.submitted_ms).chain(scripts.iter().map(|bar| bar.submitted_ms));
+        let from_ms = submissions.min().unwrap_or(0).max(earliest_ms);
         let (mut total, mut users) = (Usage::default(), BTreeMap::<_, Usage>::new());
-        for job in &jobs {
-            total.add(job);
-            users.entry(&job.user).or_default().add(job);
-        }
+        self.script_accounts.add_usage(earliest_ms, &mut users);
+        jobs.iter().for_each(|job| users.entry(job.user.clone()).or_default().add(&Usage::of_job(job)));
+        users.values().for_each(|usage| total.add(usage));
         jobs.sort_by_key(|job| (job.ended_ms.is_some(), Reverse(job.counters.slot_ms)));
         let occupancy = self.occupancy.lock().between(from_ms, now_ms);
         HttpResponse::json(&json!({
             "now_ms": now_ms,
             "from_ms": from_ms,
             "jobs": Vec::from_iter(jobs.iter().take(JOBS_DRAWN).map(|job| shown_to(viewer, job))),
+            "scripts": scripts[..scripts.len().min(JOBS_DRAWN)],
             "total": total,
             "users": users,
             "occupancy": occupancy,

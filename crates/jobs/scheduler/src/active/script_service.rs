@@ -122,7 +122,9 @@ impl Active {
         match (peer.role, run, peer.name.parse()) {
             (Role::User | Role::Admin, None, _) => Ok(peer.clone()),
             // For the dashboard.
-            (Role::Scheduler, None, _) if matches!(request, ScriptRequest::Sample) => Ok(peer.clone()),
+            (Role::Scheduler, None, _) if matches!(request, ScriptRequest::Sample | ScriptRequest::List { .. }) => {
+                Ok(peer.clone())
+            }
             (Role::Worker, Some(warrant), Ok(worker)) => {
                 let submission = self.read(|board| board.script_with(warrant, worker));
                 let submission =

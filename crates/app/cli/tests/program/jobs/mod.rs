@@ -44,6 +44,7 @@ mod rig;
 mod rights;
 mod round_trips;
 mod scheduling;
+mod script_accounts;
 mod script_faults;
 mod script_limits;
 mod script_log;
