@@ -58,8 +58,8 @@ def running(command: list[str | Path], log: Path, env: dict[str, str], cwd: Path
 
 
 class Centre:
-    def __init__(self, program: Path, workers: int = 2, slots: int = 8) -> None:
-        self.original, self.size = program, f"--workers {workers} --slots {slots}"
+    def __init__(self, program: Path, workers: int = 2, slots: int = 8, memory_gib: int = 16) -> None:
+        self.original, self.size = program, f"--workers {workers} --slots {slots} --memory {memory_gib}GiB"
 
     def __enter__(self) -> "Centre":
         with ExitStack() as undo:
@@ -71,7 +71,7 @@ class Centre:
             commands.mkdir()
             self.program = shutil.copy(self.original, commands / "pactfs")
             first = random.randrange(200_000_000, 1_200_000_000, 10)
-            shape = f"{self.size} --memory 16GiB --task-accounts {first}-{first + 9} --site-path {site}"
+            shape = f"{self.size} --task-accounts {first}-{first + 9} --site-path {site}"
             undo.callback(self.pactfs, "cluster down --dir cluster")
             self.pactfs(f"cluster up --dir cluster {shape}")
             for line in f"user add ada --out {key}", "mkdir /ada", "chown ada /ada", f"slurm-commands {commands}":

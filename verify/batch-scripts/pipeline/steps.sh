@@ -24,7 +24,8 @@ genotype() { # INDEX VCF BAM...
 # So that nodes are killed while every alignment has an open file that is half written.
 wait_at_gate() {
     [[ ${GATE:-} ]] || return 0
-    touch "$GATE/$ENGINE.$1.$(squeue -h -j "$SLURM_JOB_ID" -O NodeList:0.,RestartCnt:0)"
+    local job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+    touch "$GATE/$ENGINE.$1.$(squeue -h -j "$job" -O NodeList:0.,RestartCnt:0)"
     until [[ -e $GATE/open ]]; do sleep 0.2; done
 }
 
