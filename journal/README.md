@@ -114,6 +114,9 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [job-inputs](job-inputs.md) | How are links in an input treated, and how is a scheduler kept from running out of memory? |
 | [ending-a-command](ending-a-command.md) | When has a task's command ended, and why did our tests miss what real pipelines do? |
 | [batch-scripts](batch-scripts.md) | How are a million scripts a day stored, started once and fenced? |
+| [backfill](backfill.md) | How are workers kept full while wide scripts wait, and how does that compare with Slurm? |
+| [polling-scripts](polling-scripts.md) | How does a poll find one user's scripts among millions? |
+| [terminals](terminals.md) | How does `srun` reach a shell on a worker, through a failover too? |
 | [completed-needs-proof](completed-needs-proof.md) | What must be true before a script is called `COMPLETED`? |
 | [long-tasks](long-tasks.md) | How do tasks of hours last through restarts and outages, at no cost to short ones, and what must a job pin? |
 | [scripts-on-workers](scripts-on-workers.md) | How does a command get the site path and a named account, and who serves a batch script's mount? |
