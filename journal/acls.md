@@ -43,9 +43,17 @@ An `import` into an existing tree could have kept that tree's ACLs. But a right 
 
 ## Beside the kernel
 
-`acls_at_random.py` makes the same calls as four users on a mount and on tmpfs. The test runs 10 seeds of 300 calls.
+`acls_at_random.py` makes the same calls as four users on a mount and on tmpfs. The test runs 10 seeds of 300 calls. In 150 further seeds of 500 calls, every answer was the same. Of those, 39,904 reached a file that existed, and 22,432 were refusals.
+One difference is left out of the test, and has nothing to do with ACLs: `rmdir` of a file in a closed folder says `ENOTDIR` on any FUSE mount, and `EACCES` on tmpfs.
 
 Two rules came from reading the kernel's behaviour and not acl(5). An ACL whose mask is empty is ignored. And listing a folder with stats is two checks, which different groups may pass, while `access(2)` is one.
+
+## What it costs
+
+`ls -l` used to be told once that the mount has no ACLs, and asked no more. It now asks of each name, as on any filesystem that has them. In three alternate runs on a busy machine, 2,000 leased files took 0.16 s before and 0.24 s after.
+`cp -a` of 300 small files took 2.3 s and 2.8 s, and `cp -r` 1.7 s and 2.3 s, but single runs of either version took up to 2.9 s.
+
+With a development build, `setfacl -R` changed 70,071 names in one transaction of 4.2 s. It refused 200,201 after 10 s, and changed them with `--steps` in 18 s.
 
 ## What went wrong
 

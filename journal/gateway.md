@@ -45,6 +45,23 @@ The breadth now follows the sizes of the folders met so far.
 
 Its MD5 ran at 0.44 GB/s, and bounded one stream's PUT. AWS-LC's, which TLS links already, runs at 0.56.
 
+## Large objects in parts
+
+Amazon's clients fetch a large object in ranges of 8 MiB. Each took seven requests to the coordinator: a query, a transaction's start and end, and four windows that began slowly. One query now locates such a range, if the shared read-ahead has room for it.
+Other downloads use windows of 4 MiB in place of 2, and one whose end is stated starts with all of them.
+
+| core-seconds a GB, medians of three alternate runs of development builds | coordinator | gateway | datanodes |
+|---|---|---|---|
+| ranges of 8 MiB, before | 0.22 | 0.83 | 0.64 |
+| after | 0.10 | 0.75 | 0.73 |
+| whole objects, before | 0.14 | 0.78 | 0.65 |
+| after | 0.12 | 0.72 | 0.68 |
+
+So the coordinator's share of ranged reads halved, and the larger windows gain hardly more than the noise.
+
+What is left of a GET is the kernel's copying: 85% of the gateway's time is system time. A PUT takes about 8 core-seconds a GB. Three datanodes take 1.3 each, nearly all of it in the kernel, from the socket to tmpfs. The gateway takes 3.5, of which MD5 is 1.4 and its four sockets 1.5.
+MinIO is one process, and so sends nothing. Clients check the MD5, so it cannot be left out. A cache of small objects would save one of a GET's three round trips, but only for keys that are read again, as the benchmark's are. We did not build it.
+
 ## Memory
 
 With its parts on the heap, a PUT and a GET of 2 GiB peaked at 69 MiB. With the workers' shared pool of buffers they peak at 51.

@@ -100,10 +100,13 @@ def fill(system: System, small: dict[str, bytes]) -> None:
         except OSError:
             return False
 
+    def put(key: str) -> None:
+        # SeaweedFS fails a few while it makes its volumes.
+        eventually(lambda: fetch(system.url("put_object", Key=key), "PUT", body=small[key]).status == 200)
+
     eventually(is_up)
     with ThreadPoolExecutor(8) as threads:
-        replies = threads.map(lambda key: fetch(system.url("put_object", Key=key), "PUT", body=small[key]), small)
-        assert all(reply.status == 200 for reply in replies)
+        list(threads.map(put, small))
     for key in random.sample(sorted(small), 100):
         reply = fetch(system.url("get_object", Key=key))
         assert reply.body == small[key], (system.name, reply)
