@@ -116,7 +116,9 @@ fn a_pushed_run_counts_only_if_the_seal_names_it() {
         play_adjusted(4, adjust, |world| async move {
             let kill_a_holder = async {
                 until(&world, || executions(&world, Stage::Map) >= 22).await;
-                world.all(Role::Worker).next().unwrap().kill();
+                let timeline = world.job_client().attempts(&world.knobs.jobs[0].name).await.unwrap();
+                let maps_on = |name| timeline.iter().filter(|attempt| attempt.worker == name).count();
+                world.all(Role::Worker).max_by_key(|machine| maps_on(machine.name)).unwrap().kill();
             };
             join(run_and_check(&world), kill_a_holder).await;
             assert!(executions(&world, Stage::Map) > 25);
