@@ -101,6 +101,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [packing](packing.md) | How are wide, uneven and long tasks placed? A spare slot, or pausing? |
 | [blame](blame.md) | Is that the task's fault or the worker's, and when do retries end? |
 | [sick-workers](sick-workers.md) | What does a slow, hung or unplugged machine really cost a night? |
+| [slow-workers](slow-workers.md) | Why did a few slow machines set every large job's time, and when does a task wait for a quick one? |
 | [silent-workers](silent-workers.md) | Is that worker dead, or only late? |
 | [shuffle](shuffle.md) | Maps' output in the filesystem, or on the workers? |
 | [cut-links](cut-links.md) | How does the shuffle survive lost links between workers, and need few of them? |

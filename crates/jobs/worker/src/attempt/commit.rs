@@ -27,7 +27,8 @@ use crate::streams::on_thread;
 use crate::work_directory::AttemptFolder;
 use crate::working_folder::{OutputEntry, WorkingFolder};
 
-const NOTED_READS_BYTES_MAX: usize = 128 << 10;
+/// More go to a file. Notes pass through the coordinator, and are read back a page at a time when the job ends.
+const NOTED_READS_BYTES_MAX: usize = 16 << 10;
 
 /// A map that has read more names than this through `data` commits the list itself, so that a seal stays small.
 const SEALED_READS_BYTES_MAX: usize = 1 << 10;
