@@ -3,6 +3,7 @@
 //!
 //! A script runs on a calm cluster. It is still run from several seeds, for their shapes, settings and schedules.
 
+mod clones;
 mod crowds;
 pub(crate) mod failovers;
 mod full_disks;
