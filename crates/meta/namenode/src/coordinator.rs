@@ -13,11 +13,10 @@ use pactfs_store::Store;
 use pactfs_types::coordinator::{Outcome, Refusal, Status};
 use pactfs_types::figures::Commits;
 use pactfs_types::ticket::{Key, Validity};
-use pactfs_types::{FilesystemId, SessionId, TxnId, User};
+use pactfs_types::{FilesystemId, Identity, SessionId, TxnId, User};
 
 use crate::Config;
-use crate::admission::{Admission, Applicant, Permit};
-use crate::allowance::Allowances;
+use crate::admission::{Applicant, Permit};
 use crate::auditor::Auditor;
 use crate::comparisons::Comparisons;
 use crate::disk_reserve::DiskReserve;
@@ -26,6 +25,7 @@ use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
 use crate::file_pins::FilePins;
 use crate::folder_leases::FolderLeases;
+use crate::gate::Gate;
 use crate::pins::{Inheritance, Pins};
 use crate::pipeline::Pipeline;
 use crate::quotas::{Hoard, Overdrafts};
@@ -39,8 +39,7 @@ pub(crate) struct Coordinator {
     pub config: Arc<Config>,
     pub store: Store,
     pub leadership: Leadership,
-    pub commit_admission: Arc<Admission>,
-    pub read_admission: Arc<Admission>,
+    pub gate: Gate,
     pub pipeline: Pipeline,
     pub pins: Pins,
     pub reserve: Arc<DiskReserve>,
@@ -50,7 +49,6 @@ pub(crate) struct Coordinator {
     pub hoards: parking_lot::RwLock<BTreeMap<String, Hoard>>,
     pub auditor: Auditor,
     pub sessions: Sessions,
-    pub allowances: Allowances,
     pub block_manager: BlockManager,
     pub ticket_key: Key,
     pub turns: Turns,
@@ -58,8 +56,6 @@ pub(crate) struct Coordinator {
     pub file_locks: FileLocks,
     pub folder_leases: Arc<FolderLeases>,
     pub file_pins: Arc<FilePins>,
-    /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
-    pub alone: tokio::sync::Mutex<()>,
     pub commits: parking_lot::Mutex<Commits>,
     pub exports: Exports,
     pub comparisons: Comparisons,
@@ -87,6 +83,17 @@ impl Coordinator {
         async move { Ok(submitted?.await?) }
     }
 
+    /// As [`Self::change`], for a request that has passed no admission. Its share goes with the change, which runs even
+    /// if the caller hangs up.
+    pub async fn change_for<T, F>(self: &Arc<Self>, peer: &Identity, change: F) -> Result<T, Refusal>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self, &mut Draft) -> T + Send + 'static,
+    {
+        let share = self.gate.admit_bookkeeping(&peer.name, 0).await;
+        Ok(self.change(move |this, draft| (change(this, draft), share)).await?.0)
+    }
+
     /// Waits until a transaction's request may begin. Those that commit and those that only run steps queue apart.
     pub async fn admit(&self, applicant: Applicant<'_>, user: &User, commits: bool) -> Result<Permit, Refusal> {
         self.check_witnessed()?;
@@ -95,9 +102,9 @@ impl Coordinator {
             // Better refused now than after its steps have run, when a repeat could not be told from a new request.
             self.check_writable()?;
             self.check_no_rollback()?;
+            return self.gate.admit_commit(applicant, &user.name).await;
         }
-        let admission = if commits { &self.commit_admission } else { &self.read_admission };
-        admission.admit(applicant, &user.name).await
+        self.gate.admit_read(applicant, &user.name).await
     }
 
     pub fn check_writable(&self) -> Result<(), Refusal> {
@@ -183,13 +190,7 @@ impl Coordinator {
                 census.unchecked
             ));
         }
-        *status.admitting = self.commit_admission.figures() + self.read_admission.figures();
-        if self.commit_admission.is_overloaded() || self.read_admission.is_overloaded() {
-            status.advice.push(format!(
-                "The coordinator is overloaded: {} requests wait their turn. This ends by itself when the load falls.",
-                status.admitting.waiting
-            ));
-        }
+        self.gate.add_figures(status);
         if let waiting @ 1.. = self.sessions.memory.waiting() {
             status.advice.push(format!(
                 "{waiting} transactions wait for the coordinator's memory, and go on as others end. If that is common, \

@@ -12,10 +12,11 @@
 //! |---|---|
 //! | `node` | the server, and the requests that any namenode answers, queries among them |
 //! | `takeover` | building a coordinator when this namenode is elected |
-//! | `requests`, `upkeep`, `charging` | what a coordinator does when asked and unasked, and counting that against a user's allowance |
+//! | `requests`, `upkeep` | what a coordinator does when asked and unasked |
 //! | `reading` | the parts of a query or a cache's listing that are the same at every namenode |
 //! | `tokens` | the rows of S3 keys and links |
 //! | `coordinator` | the parts that one reign consists of |
+//! | `gate` | what a request waits for before it is run or sequenced, and counting it against its user's allowance |
 //! | `file_leases`, `file_locks`, `allowance` | leases and locks on open files, and what one user may cost the sequencer and the disks |
 //! | `folder_leases`, `kept_listings` | which machines cache which folders, and recalling those before a commit; the listings that they share |
 //! | `sessions`, `progress` | open sessions and transactions, in memory |
@@ -34,7 +35,6 @@ mod acting;
 mod admission;
 mod allowance;
 mod auditor;
-mod charging;
 mod comparisons;
 mod config;
 mod coordinator;
@@ -44,6 +44,7 @@ mod file_leases;
 mod file_locks;
 mod file_pins;
 mod folder_leases;
+mod gate;
 mod kept_listings;
 mod last_room;
 mod memory;

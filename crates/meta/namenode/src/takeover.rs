@@ -13,8 +13,6 @@ use pactfs_types::{FilesystemId, Position, SessionId, TxnId};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::admission::{Admission, ServiceTarget};
-use crate::allowance::Allowances;
 use crate::auditor::Auditor;
 use crate::coordinator::{Coordinator, reign_ms};
 use crate::disk_reserve::DiskReserve;
@@ -22,6 +20,7 @@ use crate::file_leases::FileLeases;
 use crate::file_locks::FileLocks;
 use crate::file_pins::FilePins;
 use crate::folder_leases::FolderLeases;
+use crate::gate::Gate;
 use crate::pins::Pins;
 use crate::pipeline::Pipeline;
 use crate::revocations::StoredRevocations;
@@ -124,13 +123,10 @@ impl Coordinator {
                 ),
                 ticket_key: config.key.for_tickets(),
                 served_before: txn_table::served_time(ReadView::newest(store)),
-                commit_admission: Admission::new(host, ServiceTarget::of_commits(config.commit_permits_max)),
-                read_admission: Admission::new(host, ServiceTarget::of_reads(config.read_permits_max)),
-                allowances: Allowances::default(),
+                gate: Gate::new(host, config.clone(), leadership.clone(), reserve.clone(), pins.clone()),
                 turns: Turns::default(),
                 file_locks: FileLocks::inherit(ReadView::newest(store)),
                 file_leases: FileLeases::inherit(ReadView::newest(store)),
-                alone: tokio::sync::Mutex::new(()),
                 overdrafts: Default::default(),
                 hoards: Default::default(),
                 commits: Default::default(),
@@ -156,9 +152,7 @@ impl Coordinator {
         });
         let mut tasks = coordinator.start_upkeep();
         tasks.push(batcher);
-        let admissions = [&coordinator.commit_admission, &coordinator.read_admission].map(Arc::clone);
-        tasks.extend(admissions.iter().map(Admission::start_shedding));
-        tasks.push(Admission::start_timing_round_trips(host, admissions, coordinator.leadership.clone()));
+        tasks.extend(coordinator.gate.start());
         Ok((coordinator, tasks))
     }
 }

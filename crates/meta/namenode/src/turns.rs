@@ -43,6 +43,8 @@ pub(crate) struct Turns {
     losers: Mutex<Losers>,
     queues: Mutex<FxHashMap<String, [TurnQueue; QUEUES]>>,
     reservations: Mutex<Vec<ReservedRows>>,
+    /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
+    pub alone: tokio::sync::Mutex<()>,
 }
 
 /// How one piece of work has fared, over the transactions that have tried it.

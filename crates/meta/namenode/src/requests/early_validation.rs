@@ -94,7 +94,7 @@ impl Coordinator {
             if !must_wait {
                 break;
             }
-            long_commit = Some(self.admit_long_commit(&user).await);
+            long_commit = Some(self.gate.admit_long_commit(&user).await);
         }
         Ok(progress.doomed.clone().map(|conflict| (txn.seq, Prognosis::Doomed(conflict))))
     }

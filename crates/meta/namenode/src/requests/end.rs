@@ -17,7 +17,7 @@ impl Coordinator {
         if let Some(session) = self.sessions.get(txn.session) {
             session.release(txn.seq);
             if session.allows(txn.seq) && txn_table::recorded(draft.view(), txn).is_none() {
-                self.charge_ledger(&session, txn_table::record(draft, txn, false, self.served_time()));
+                self.gate.charge_ledger(&session, txn_table::record(draft, txn, false, self.served_time()));
             }
         }
         txn_table::outcome(draft.view(), txn)

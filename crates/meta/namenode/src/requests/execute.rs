@@ -5,8 +5,8 @@
 //!    the transaction.
 //! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
 //!    [memory](crate::memory) for them.
-//! 3. [`Coordinator::commit`] calls [`Coordinator::sequence`], which [prepares](super::preparing) the transaction's new rows,
-//!    queues it for the sequencer, and waits.
+//! 3. [`Coordinator::commit`] has the [gate](crate::gate) clear it, and calls [`Coordinator::sequence`], which [prepares](super::preparing)
+//!    the transaction's new rows, queues it for the sequencer, and waits.
 //! 4. [`Coordinator::decide`] runs in the sequencer. It checks a worker's warrant again, the receipts of new blocks and
 //!    the disk reserve, has the reads validated and the quotas checked, and adds the writes and the outcome to the batch.
 //! 5. Once that batch is on every member's disk, `commit` tells the auditor, and answers the client.
@@ -30,7 +30,7 @@ use super::end::expired;
 use super::retry::PendingCommit;
 use super::steps::{StepsRun, answer_bytes, check_count};
 use crate::acting::user_within;
-use crate::admission::{Applicant, Permit, WAIT_MAX};
+use crate::admission::{Applicant, Permit};
 use crate::auditor::Requester;
 use crate::coordinator::Coordinator;
 use crate::folder_leases::Recall;
@@ -41,9 +41,6 @@ use crate::txn_table;
 
 /// After this long a replay goes to the back of the queue, so that thousands of them delay no other work.
 const REPLAY_TIME_MAX: Duration = Duration::from_millis(2);
-
-/// A commit of so many scattered writes waits for its user's others of that kind, where it holds up nobody else.
-const HEAVY_WRITES_MIN: usize = 64;
 
 enum Decision {
     Committed,
@@ -83,7 +80,7 @@ impl Coordinator {
         };
         self.check_shows_token(&session, request.token)?;
         if session.txn(request.txn.seq).is_none() {
-            self.check_ledger_room(&session.user, 1)?;
+            self.gate.check_ledger_room(&session.user, 1)?;
         }
         let warrant = request.warrant.as_deref();
         let user = user_within(ReadView::newest(&self.store), peer, &session, warrant);
@@ -251,31 +248,11 @@ impl Coordinator {
         mut pending: PendingCommit,
         mut permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
-        let mut _share = None;
-        if let Some(transaction) = &pending.progress.transaction
-            && let writes @ HEAVY_WRITES_MIN.. = transaction.scattered_writes()
-        {
-            drop(permit.take());
-            let admitted = self.admit_scattered_writes(&pending.open.user, writes);
-            let Ok(share) = Box::pin(self.host.timeout(WAIT_MAX, admitted)).await else {
-                pending.progress.waiting_commit = Some(pending.steps);
-                return Ok(Executed::PutOff);
-            };
-            _share = Some(share);
-        }
         let transaction = pending.progress.transaction.as_ref();
-        let awaits_folding = transaction.is_some_and(|it| it.awaits_folding(&self.config.thresholds));
-        // Nobody is refused on an old measurement, since space may just have been freed.
-        if (awaits_folding && self.reserve.stops_folding())
-            || transaction.is_some_and(|transaction| self.reserve.is_short_for(transaction, &self.pins))
-        {
-            drop(permit.take());
-            self.reserve.measure(&self.leadership).await;
-        }
-        if awaits_folding && !self.reserve.stops_folding() {
+        let Some(_clearance) = self.gate.clear(&pending.open.user, transaction, &mut permit).await else {
             pending.progress.waiting_commit = Some(pending.steps);
             return Ok(Executed::PutOff);
-        }
+        };
         let (asked, open) = (self.host.now(), pending.open.clone());
         let requester = Requester::within(peer, open.id);
         let mut sequenced = self.sequence(pending, permit, Self::decide).await;
@@ -399,7 +376,7 @@ impl Coordinator {
             Ok(()) => txn_table::record(draft, txn, true, self.served_time()),
             Err(why) => txn_table::record_refusal(draft, txn, why, self.served_time()),
         };
-        self.charge_ledger(&open.session, added);
+        self.gate.charge_ledger(&open.session, added);
         open.session.release(txn.seq);
         Some(committed.map_or_else(Decision::Aborted, |()| Decision::Committed))
     }

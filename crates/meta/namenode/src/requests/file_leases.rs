@@ -58,8 +58,8 @@ impl Coordinator {
         inode: InodeId,
         wait: Duration,
     ) -> Result<Response, Refusal> {
-        let _waiter = self.admit_lease_request(&session.user.name)?;
-        self.check_ledger_room(&session.user, 1)?;
+        let _waiter = self.gate.admit_lease_request(&session.user.name)?;
+        self.gate.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;
         let claim = Arc::new(self.file_leases.claim([inode], session.holder()));
         loop {
@@ -93,7 +93,7 @@ impl Coordinator {
         path: &FsPath,
         inode: InodeId,
     ) -> Result<(), Refusal> {
-        let mut permit = Some(self.commit_admission.admit(applicant, &session.user.name).await?);
+        let mut permit = Some(self.gate.admit_commit(applicant, &session.user.name).await?);
         let write = Op::Write { path: path.clone(), at: WriteAt::Offset(0), pieces: Vec::new() };
         let (pin, probe) = (self.pins.newest(), [vec![Op::Expect { path: path.clone(), inode }, write]]);
         let transaction = Transaction::new(TxnId::default(), session.user.clone(), pin.snapshot.clone(), 0)
@@ -110,7 +110,7 @@ impl Coordinator {
     fn give(&self, draft: &mut Draft, claim: &Claim, session: &Session) -> Result<Option<FileLease>, Error> {
         let given = self.file_leases.give(draft, claim, &session.user, self.config.user_transactions_max)?;
         if let Some((_, true)) = given {
-            self.charge_ledger(session, 1);
+            self.gate.charge_ledger(session, 1);
         }
         Ok(given.map(|(lease, _)| lease))
     }
@@ -118,7 +118,7 @@ impl Coordinator {
     /// Call this in the sequencer, once the commit that makes the file is in the draft.
     pub(crate) fn lease_to_maker(&self, draft: &mut Draft, file: InodeId, session: &Session) {
         if self.file_leases.give_to_maker(draft, file, session, self.config.user_transactions_max) {
-            self.charge_ledger(session, 1);
+            self.gate.charge_ledger(session, 1);
         }
     }
 

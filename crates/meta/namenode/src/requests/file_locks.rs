@@ -33,7 +33,7 @@ impl Coordinator {
             return Err(Error::no_space(format!("a client may lock at most {LOCKS_MAX} ranges of one file")).into());
         }
         if let ([lock], true) = (&request.locks[..], request.is_test && request.waits) {
-            let _waiter = self.admit_lock_wait(&session.user.name)?;
+            let _waiter = self.gate.admit_lock_wait(&session.user.name)?;
             let turn = self.unless_deposed(self.file_locks.await_turn(handle.inode, session.id, lock.clone()));
             return self
                 .host
@@ -41,8 +41,8 @@ impl Coordinator {
                 .await
                 .map_or(Ok(Some(lock.clone())), |turn| Ok(turn.map(|()| None)?));
         }
-        self.check_ledger_room(&session.user, request.locks.len())?;
-        let _permit = self.commit_admission.admit(applicant, &session.user.name).await?;
+        self.gate.check_ledger_room(&session.user, request.locks.len())?;
+        let _permit = self.gate.admit_commit(applicant, &session.user.name).await?;
         Ok(self
             .change_for(peer, move |this, draft| this.replace_locks(draft, &session, handle.inode, request))
             .await??)
@@ -57,7 +57,7 @@ impl Coordinator {
     ) -> Result<Option<Lock>, Error> {
         self.sessions.get(session.id).ok_or_else(|| ended(session.id))?;
         let replaced = self.file_locks.replace(draft, &self.sessions, session, file, request)?;
-        Ok(replaced.map(|added| self.charge_ledger(session, added)).err())
+        Ok(replaced.map(|added| self.gate.charge_ledger(session, added)).err())
     }
 
     pub(crate) async fn sweep_locks(self: &Arc<Self>, round: Duration) {

@@ -64,7 +64,7 @@ impl Coordinator {
             }
             PinRequest::Update(update) => {
                 let session = self.open_session_of(peer, session).await?;
-                let _share = self.admit_bookkeeping(&session.user.name, 0).await;
+                let _share = self.gate.admit_bookkeeping(&session.user.name, 0).await;
                 self.update_pins(&session, update)?;
                 self.check_not_deposed().map(|()| PinResponse::Done)
             }

@@ -68,7 +68,7 @@ impl Coordinator {
         if self.sessions.count_of(&user) >= self.config.user_transactions_max {
             return Err(Refusal::Busy(format!("{} has too many clients connected", user.name)));
         }
-        self.check_ledger_room(&user, 1)?;
+        self.gate.check_ledger_room(&user, 1)?;
         let row = SessionRow {
             opener: Bearer::of(peer),
             first,
@@ -82,7 +82,7 @@ impl Coordinator {
         };
         let id = txn_table::new_session_id(draft);
         txn_table::put_session(draft, id, &row);
-        self.charge_ledger(&self.sessions.add(id, row, None), 1);
+        self.gate.charge_ledger(&self.sessions.add(id, row, None), 1);
         Ok(id)
     }
 
@@ -94,11 +94,11 @@ impl Coordinator {
             return Err(expired.into());
         };
         let warranted = renewal.warrants.iter().map(|(_, txns)| txns.len().max(1)).sum();
-        if renewal.open.len().max(warranted) > self.listed_max() {
+        if renewal.open.len().max(warranted) > self.gate.listed_max() {
             return Err(too_many_open(&session.user));
         }
         let renewing = session.renewing.lock().await;
-        let share = self.admit_bookkeeping(&session.user.name, renewal.open.len() + session.weight()).await;
+        let share = self.gate.admit_bookkeeping(&session.user.name, renewal.open.len() + session.weight()).await;
 
         // An older renewal may lack snapshots that an earlier reign gave after it was drawn up.
         let mut complete = renewal.reign == self.leadership.reign();
@@ -156,17 +156,17 @@ impl Coordinator {
         open: Vec<u64>,
         complete: bool,
     ) -> Result<Option<Narrowed>, Refusal> {
-        let check_room = &|rows| self.check_ledger_room(&session.user, rows);
-        let bounds = RenewalBounds { listed_max: self.listed_max(), check_room };
+        let check_room = &|rows| self.gate.check_ledger_room(&session.user, rows);
+        let bounds = RenewalBounds { listed_max: self.gate.listed_max(), check_room };
         let narrowed = session.narrow(draft, next_seq, open, complete, self.served_time(), bounds)?;
-        Ok(narrowed.inspect(|narrowed| self.charge_ledger(session, narrowed.rows_added)))
+        Ok(narrowed.inspect(|narrowed| self.gate.charge_ledger(session, narrowed.rows_added)))
     }
 
     /// Runs inside the sequencer. Returns the transactions that end with the session.
     pub(super) fn remove_session(&self, draft: &mut Draft, id: SessionId) -> Vec<TxnId> {
         if let Some(session) = self.sessions.get(id) {
-            self.charge_ledger(&session, 1);
-            self.refund_ledger_later(&session);
+            self.gate.charge_ledger(&session, 1);
+            self.gate.refund_ledger_later(&session);
         }
         self.sessions.end(draft, id, self.served_time())
     }

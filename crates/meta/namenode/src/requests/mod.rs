@@ -49,14 +49,14 @@ impl Coordinator {
         }
         match call.request {
             Request::OpenSession { as_user, first, host } => {
-                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
+                let _permit = self.gate.admit_commit(applicant, &peer.name).await?;
                 self.open_session(peer, as_user, first, host).await
             }
             Request::Renew(renewal) => self.renew(peer, renewal).await,
             Request::CloseSession { session } => {
                 match self.sessions.get_own(session, peer)? {
                     Some(_) => {
-                        let _share = self.admit_bookkeeping(&peer.name, 0).await;
+                        let _share = self.gate.admit_bookkeeping(&peer.name, 0).await;
                         self.end_session(session).await?
                     }
                     // It may be just ending; or just being opened, by someone else.
@@ -97,7 +97,7 @@ impl Coordinator {
                 let outcome = match self.sessions.get(txn.session) {
                     Some(session) if may_abort(&session) => {
                         if session.txn(txn.seq).is_none() {
-                            self.check_ledger_room(peer.user().as_ref().unwrap_or(&session.user), 1)?;
+                            self.gate.check_ledger_room(peer.user().as_ref().unwrap_or(&session.user), 1)?;
                         }
                         self.abort_for(peer, txn).await?
                     }
@@ -108,7 +108,7 @@ impl Coordinator {
             }
             Request::Outcome { txn } => {
                 require_client(peer)?;
-                let _permit = self.commit_admission.admit(applicant, &peer.name).await?;
+                let _permit = self.gate.admit_commit(applicant, &peer.name).await?;
                 let outcome = self.pipeline.submit(move |draft| txn_table::outcome(draft.view(), txn)).await?;
                 self.vouch_for(txn, outcome.ok_or_else(|| forgotten(txn))?).map(Response::Outcome)
             }

@@ -41,7 +41,7 @@ impl Coordinator {
         let has_small_answer = has_small_answer(&steps);
         let mut permit = match has_small_answer {
             true => None,
-            false => Some(self.read_admission.admit(applicant, &user.name).await?),
+            false => Some(self.gate.admit_read(applicant, &user.name).await?),
         };
         let pin = self.pin(at.as_deref(), &user);
         let confirming = self.leadership.confirm_for_client();

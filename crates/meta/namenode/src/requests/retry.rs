@@ -98,7 +98,7 @@ impl Coordinator {
         let mut claims = Vec::new();
         let mut turn = None;
         loop {
-            let long_commit = if is_long { Some(self.admit_long_commit(&pending.open.user).await) } else { None };
+            let long_commit = if is_long { Some(self.gate.admit_long_commit(&pending.open.user).await) } else { None };
             pending = self.prepare(pending, &mut permit).await;
             let may_lose = pending.steps.rerunnable.is_some() && losses < LOSSES_MAX;
             let runs_alone = may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE;
@@ -124,7 +124,7 @@ impl Coordinator {
             };
             let pass;
             (pass, pending) = if runs_alone {
-                let _alone = self.alone.lock().await;
+                let _alone = self.turns.alone.lock().await;
                 self.pipeline.submit_alone(run_pass).await?
             } else {
                 self.pipeline.submit(run_pass).await?

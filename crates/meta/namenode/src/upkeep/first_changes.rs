@@ -9,12 +9,12 @@ use std::time::Duration;
 use pactfs_namespace::{FirstChange, ReadView};
 use pactfs_replica::Deposed;
 
-use crate::coordinator::Coordinator;
+use super::collector::Collector;
 
 const PASS_PAUSE: Duration = Duration::from_secs(10);
 
-impl Coordinator {
-    pub(crate) async fn forget_first_changes_forever(self: Arc<Self>) -> Result<(), Deposed> {
+impl Collector {
+    pub async fn forget_first_changes_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let mut after = None;
         loop {
             if after.is_none() {

@@ -3,6 +3,7 @@
 //!
 //! Each round does a bounded amount of work, and goes through the sequencer like any commit.
 
+mod collector;
 mod eviction;
 mod file_pins;
 mod first_changes;
@@ -16,9 +17,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pactfs_host::Task;
-use pactfs_namespace::ReadView;
 use pactfs_replica::Deposed;
 
+use self::collector::Collector;
 use crate::coordinator::Coordinator;
 use crate::silence::LEASE_ROUNDS;
 use crate::txn_table::{self, Forgetting, ServedTime};
@@ -32,13 +33,23 @@ impl Coordinator {
         let until_deposed = |upkeep: pactfs_host::BoxFuture<'static, Result<(), Deposed>>| {
             self.host.spawn(async move { _ = upkeep.await })
         };
+        let collector = Arc::new(Collector {
+            host: self.host.clone(),
+            config: self.config.clone(),
+            store: self.store.clone(),
+            pipeline: self.pipeline.clone(),
+            pins: self.pins.clone(),
+            file_pins: self.file_pins.clone(),
+            inheritance: self.inheritance.clone(),
+            reserve: self.reserve.clone(),
+        });
         vec![
-            until_deposed(Box::pin(self.clone().prune_forever())),
-            until_deposed(Box::pin(self.clone().do_deferred_work_forever())),
+            until_deposed(Box::pin(collector.clone().prune_forever())),
+            until_deposed(Box::pin(collector.clone().do_deferred_work_forever())),
             until_deposed(Box::pin(self.clone().forget_outcomes_forever())),
-            until_deposed(Box::pin(self.clone().forget_first_changes_forever())),
+            until_deposed(Box::pin(collector.clone().forget_first_changes_forever())),
             until_deposed(Box::pin(self.clone().expire_snapshots_forever())),
-            until_deposed(Box::pin(self.clone().serve_schedules_forever())),
+            until_deposed(Box::pin(self.clone().serve_schedules_forever(collector))),
             until_deposed(Box::pin(self.clone().tidy_folder_leases_forever())),
             self.host.spawn(self.reserve.clone().measure_forever(self.leadership.clone())),
             self.host.spawn(self.clone().review_overdrafts_forever()),
@@ -89,25 +100,6 @@ impl Coordinator {
         }
     }
 
-    /// Takes removed trees apart, and passes changes of a file's copies on to its blocks.
-    async fn do_deferred_work_forever(self: Arc<Self>) -> Result<(), Deposed> {
-        loop {
-            self.host.sleep(self.config.upkeep_pause).await;
-            self.do_deferred_work(usize::MAX).await?;
-        }
-    }
-
-    /// Stops sooner if none is left, or the disks have no room for it.
-    async fn do_deferred_work(&self, rounds_max: usize) -> Result<(), Deposed> {
-        for _ in 0..rounds_max {
-            let has_work = ReadView::newest(&self.store).counters().has_deferred_work();
-            let admit = || self.reserve.admit_upkeep(self.config.upkeep_rows, &self.pins);
-            let Some(rows) = has_work.then(admit).flatten() else { break };
-            self.pipeline.submit(move |draft| draft.do_deferred_work(rows)).await?;
-        }
-        Ok(())
-    }
-
     async fn forget_outcomes_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let retention = self.config.outcome_retention;
         let (mut pass, mut pause) = (Forgetting::default(), retention / RETENTION_ROUNDS);
@@ -122,7 +114,7 @@ impl Coordinator {
                     let session = this.sessions.get(session)?;
                     let may_go = session.forget_below(draft, seq);
                     if may_go {
-                        this.refund_ledger_row(&session);
+                        this.gate.refund_ledger_row(&session);
                     }
                     Some(may_go)
                 })

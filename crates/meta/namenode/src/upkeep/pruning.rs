@@ -12,7 +12,7 @@ use pactfs_replica::Deposed;
 use pactfs_types::Position;
 use pactfs_types::batch::RowKey;
 
-use crate::coordinator::Coordinator;
+use super::collector::Collector;
 use crate::pins::PruneRange;
 
 /// Past this many, sweeps are replaced by one that covers them all.
@@ -31,8 +31,8 @@ impl From<PruneRange> for Sweep {
     }
 }
 
-impl Coordinator {
-    pub(crate) async fn prune_forever(self: Arc<Self>) -> Result<(), Deposed> {
+impl Collector {
+    pub async fn prune_forever(self: Arc<Self>) -> Result<(), Deposed> {
         let mut sweeps = VecDeque::<Sweep>::new();
         let mut rounds = VecDeque::from([self.store.applied(); PATIENT_ROUNDS]);
         loop {

@@ -15,6 +15,7 @@ use pactfs_types::coordinator::Refusal;
 use pactfs_types::op::NamedSnapshot;
 use pactfs_types::{ErrorKind, Position};
 
+use super::collector::Collector;
 use super::snapshot_expiry::PositionCalendar;
 use crate::coordinator::Coordinator;
 use crate::txn_table;
@@ -38,7 +39,7 @@ struct Shortage {
 }
 
 impl Coordinator {
-    pub(crate) async fn serve_schedules_forever(self: Arc<Self>) -> Result<(), Deposed> {
+    pub(super) async fn serve_schedules_forever(self: Arc<Self>, collector: Arc<Collector>) -> Result<(), Deposed> {
         let (mut looked_at, mut shortage) = (self.host.now(), None);
         let mut dating_due = self.host.now();
         loop {
@@ -53,6 +54,8 @@ impl Coordinator {
                 dating_due = self.host.now() + DATING_PAUSE;
             }
             if ReadView::newest(&self.store).has_schedule_to_serve(now_ms, &ages) {
+                // A snapshot keeps the rows and blocks of a removed file that has not been taken apart yet, though it cannot show it.
+                collector.do_deferred_work(DEFERRED_ROUNDS_MAX).await?;
                 self.serve_schedules(ages).await?;
             }
             if self.host.now() >= looked_at + SHEDDING_PAUSE {
@@ -94,8 +97,6 @@ impl Coordinator {
     }
 
     async fn serve_schedules(self: &Arc<Self>, ages: SnapshotAges) -> Result<(), Deposed> {
-        // A snapshot keeps the rows and blocks of a removed file that has not been taken apart yet, though it cannot show it.
-        self.do_deferred_work(DEFERRED_ROUNDS_MAX).await?;
         let (earlier, pins) = (self.scheduled_snapshots().await, self.pins.clone());
         // With no batch in flight, every removal after this position finds the snapshot, and leaves its tombstone.
         let serving = self.pipeline.submit_alone(move |draft| {
