@@ -26,6 +26,16 @@ These follow from the code and from that run's counters. None was measured on ma
 - **Windows.** A layout of over 2,048 extents comes a window at a time, each after 64 reads have missed it. Such files had no map, and so no cache.
 - **A reduce asks for its write tickets** while it is still merging.
 
+One job of patch tasks on 40 datanodes and 16 workers, on one busy machine with a round trip of 10 ms, alternately:
+
+| | before | after |
+|---|---|---|
+| the median patch task, ms | 3,992, 976 | 706, 503 |
+| its 32 reads, ms | not recorded | 492, 358, where the least possible is 320 |
+
+The tool that delays packets has one thread, and drops them when the machine is busy. That may explain the first figure, and a third pair of runs did not end at all, with either program.
+The changes were not timed one by one.
+
 ## What was not
 
 | option | why not |
