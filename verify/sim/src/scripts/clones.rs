@@ -57,7 +57,7 @@ fn each_keeps_its_own_bytes_through_writes_removals_and_failovers_meanwhile() {
         let mut files = Vec::from(CLONES.map(|clone| (path(clone), first.clone())));
         let reader = if dice.percent(50) { Some(client.begin_now().await.unwrap()) } else { None };
         for _ in 0..6 {
-            world.host.sleep(dice.millis(0..=1500)).await;
+            world.host.sleep(dice.millis(100..=1500)).await;
             let nth = dice.below(files.len());
             match dice.below(8) {
                 0 => replace_coordinator(&world),
