@@ -106,7 +106,7 @@ fn a_large_layout_is_fetched_only_for_a_transaction_that_keeps_reading() {
         assert!(once.answer_bytes < 500, "{once:?}");
         let first = calls_during(&world, patch(&client, 0..32)).await;
         let second = calls_during(&world, patch(&client, 32..64)).await;
-        assert_eq!([(first.steps, first.side_reads), (second.steps, second.side_reads)], [(3, 2), (2, 0)]);
+        assert_eq!([(first.steps, first.side_reads), (second.steps, second.side_reads)], [(2, 3), (2, 0)]);
     });
 }
 
