@@ -245,6 +245,8 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [members-and-isolation-0.8.0](reviews/members-and-isolation-0.8.0.md) | Do members give stale answers, and does a Snakemake rule lose others' writes? |
 | [leases-0.8.0](reviews/leases-0.8.0.md) | Do folder leases, shared caches and file pins give a stale answer, leak between users, or free an open file's bytes? |
 | [shuffle-0.8.0](reviews/shuffle-0.8.0.md) | Do pushes, saves before the seal and lent slots keep outputs right, and memory and slots bounded? |
+| [slow-workers-0.8.0](reviews/slow-workers-0.8.0.md) | Can paces starve a task, are filed reads lost, is a sound job stale, and are the changed tests and planted bugs as strict? |
+| [local-disk-0.8.0](reviews/local-disk-0.8.0.md) | Which known losses and wrong answers of Python, Spark and `srun` does a local disk have too? |
 | [gateway-0.8.0](reviews/gateway-0.8.0.md) | Does somebody who should be refused reach anything through an S3 key, a link or a stolen gateway's file? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |

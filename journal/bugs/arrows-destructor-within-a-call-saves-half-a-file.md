@@ -15,3 +15,5 @@
 **Other ways.** Python's own text and buffered layers do the same when they lie over a program's wrapper, and go as a function returns or in a cycle. `test_layers.py` has those cases. The text file that a cache's `open` gives [is now ours](../python-caches.md), and is safe.
 
 **Why no rule can decide it.** Take `list(map(NativeFile.close, streams))` and `streams.clear()`, each after the same writes and a caught exception. The first must save and the second must not. In both, our file gets the same `write` and `close` from C++, beneath one Python frame that is at a call. Only the callee differs, which is on the machine's stack or the frame's stack of values, and Python shows neither.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The same program goes wrong there too.

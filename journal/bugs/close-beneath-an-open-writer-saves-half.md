@@ -24,3 +24,5 @@ Of an unknown class nothing says that it has an end to write: many that are neve
 `test_a_close_beneath_an_open_writer_of_arrows_publishes_nothing` is expected to fail, and so is `test_a_close_beneath_an_open_compressor_of_text_does_not_empty_the_file`, from an independent test of the fix. That also found that a file opened with `compression` is not watched.
 
 **Found by.** Running the withdrawn tests again.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The same program goes wrong there too.

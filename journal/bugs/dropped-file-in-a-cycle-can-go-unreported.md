@@ -11,3 +11,5 @@ But the next change raised no `FileLost`, against Y9. It takes an automatic coll
 **Test.** `test_a_loss_is_reported_though_the_collector_ran_as_the_file_was_opened`, in [test_quiet_failures.py](../../integrations/python/tests/test_quiet_failures.py).
 
 **Found by.** [A run of the tests](../runs/unsteady-scripts-and-suites.md) with frequent collections.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The bytes are lost there in silence with no such collection, where pactfs raises `FileLost`.

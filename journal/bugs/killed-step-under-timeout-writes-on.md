@@ -21,3 +21,5 @@ With a stand-in for that barrier 0 of 12 results were overwritten, and without i
 **Test.** `a_killed_srun_takes_all_of_its_step_along_and_no_other`, and [a script](../../bugs/open/killed-step-under-timeout-writes-on) for what is left.
 
 **Found by.** Independent tests of the clients, and of the first fix.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The same program goes wrong there too.

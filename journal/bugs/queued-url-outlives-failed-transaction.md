@@ -17,3 +17,5 @@
 **Test.** `test_a_url_that_a_failed_block_left_in_a_pool_is_refused` and those after it. The one in `test_open_bugs.py` is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The same program goes wrong there too.

@@ -17,3 +17,5 @@ A cache's local files are checked in the same way, by their footers' digests.
 **Test.** `test_parquet_versions.py`. `test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version` is expected to fail.
 
 **Found by.** An independent test of the clients.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The same program goes wrong there too.

@@ -9,3 +9,5 @@
 **Test.** `test_all_scans_of_a_query_see_the_same_inserts`, in `test_readers.py`, is expected to fail. Timing decides whether it does.
 
 **Found by** an independent test of a fix to Spark's cached queries.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** The scans agreed there.

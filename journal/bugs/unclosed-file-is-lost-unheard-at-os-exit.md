@@ -26,3 +26,5 @@ Saving a dropped file would publish halves: `gzip` writes the same trailer wheth
 **Test.** `test_children.py`. `test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open` is expected to fail.
 
 **Found by.** Reading, while its family was mended.
+
+**On [a local disk](../reviews/local-disk-0.8.0.md).** A file that is still open loses its buffer there too. But one that was dropped is saved, so pactfs is worse.
