@@ -1,7 +1,6 @@
 //! `salloc`: an interactive job that only holds its cores, while a command runs on the caller's own machine.
 
 use std::ffi::OsString;
-use std::os::unix::process::ExitStatusExt;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +12,7 @@ use tokio::process::Command;
 
 use crate::environment::ALLOCATION_VARIABLE;
 use crate::login::Login;
+use crate::step::code_of;
 use crate::submission::{JobFlags, Submission, needs};
 use crate::terminal::Start;
 use crate::terminal::session::{Session, Signals};
@@ -81,10 +81,7 @@ async fn work(flags: &Flags, folder: String, session: &Session, signals: &mut Si
     let mut child = command.spawn().with_context(|| format!("cannot start {}", flags.command[0].display()))?;
     loop {
         tokio::select! {
-            status = child.wait() => {
-                let status = status?;
-                return Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8);
-            }
+            status = child.wait() => return Ok(code_of(status?)),
             // Those from the terminal have reached the command too.
             signal = signals.next() => if let (SIGHUP | SIGTERM, Some(pid)) = (signal, child.id()) {
                 _ = kill(Pid::from_raw(pid as i32), signal);

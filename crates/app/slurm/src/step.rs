@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::io::{Seek, Write};
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::{env, io};
 
 use pactfs_job_api::scripts::STEPS_VARIABLE;
@@ -10,6 +12,11 @@ use crate::environment::variable;
 
 /// Its exit code then.
 pub const CANNOT_START: u8 = 2;
+
+/// As a shell reports it.
+pub fn code_of(status: ExitStatus) -> u8 {
+    status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8
+}
 
 pub fn next_step() -> io::Result<u64> {
     // A script may have unset it.

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use nix::sys::signal::SigSet;
@@ -18,6 +18,7 @@ use rustix::io::retry_on_intr;
 
 use super::reaper::Reaper;
 use super::witness::Witness;
+use crate::step::code_of;
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
 const ENDING: [Signal; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -85,7 +86,7 @@ impl Step {
                 .stderr(std::process::Stdio::null())
                 .spawn()?;
         }
-        Ok(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
+        Ok(code_of(status))
     }
 
     /// Copies output and passes on signals, until the reaper has news.

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -17,13 +17,13 @@ use pactfs_worker::Descendants;
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::remains::{LOOK_GAP, Remains};
 use super::tty::{self, Blocking, WindowSize};
-use super::{STDERR, STDIN, STDOUT, Start, State, Wire};
+use super::{HUNG_UP, STDERR, STDIN, STDOUT, Start, State, Wire};
 use crate::environment::variable;
 use crate::login::Login;
-use crate::step::{CANNOT_START, next_step, step_variables};
+use crate::step::{CANNOT_START, code_of, next_step, step_variables};
 
-const HUNG_UP: u8 = 128 + Signal::HUP.as_raw() as u8;
 /// How long the processes of a command whose user has gone have to end.
 const PARTING_TIME: Duration = Duration::from_secs(10);
 
@@ -49,10 +49,11 @@ pub async fn serve(number: u64, login: &dyn Login) -> Result<u8> {
     ];
     let _ignored = kinds.map(|kind| signal(kind()));
     let mut descendants = Descendants::adopt([io::stdin().as_fd(); 3], Vec::new())?;
+    let decides_commit = number == 0 && login.check_outside_transaction("a terminal").is_err();
     wire.publish(|_| {});
     let code = tokio::select! {
         biased;
-        code = run(&wire, &descendants) => Some(code?),
+        code = run(&wire, &descendants, decides_commit) => Some(code?),
         _ = wire.carry() => None,
         () = wire.when(|state| state.has_hung_up.then_some(())) => None,
     };
@@ -71,7 +72,7 @@ pub async fn serve(number: u64, login: &dyn Login) -> Result<u8> {
     Ok(code.unwrap_or(HUNG_UP))
 }
 
-async fn run(wire: &Wire, descendants: &Descendants) -> Result<u8> {
+async fn run(wire: &Wire, descendants: &Descendants, decides_commit: bool) -> Result<u8> {
     let (mut terminations, mut exits) = (signal(SignalKind::terminate())?, signal(SignalKind::child())?);
     let (start, size) = tokio::select! {
         found = wire.when(|state| state.start.clone().map(|start| (start, state.size))) => found,
@@ -92,13 +93,20 @@ async fn run(wire: &Wire, descendants: &Descendants) -> Result<u8> {
     let code = match started {
         Ok(running) => {
             let (process, has_pty) = (running.process, running.pty.is_some());
+            let mut remains = (has_pty && decides_commit).then(|| Remains::of(process));
             let exiting = async {
                 loop {
-                    if let Some(status) = descendants.reap(process) {
-                        return status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8;
+                    let code = match &mut remains {
+                        Some(remains) => remains.look(descendants, &say).await,
+                        None => descendants.reap(process).map(code_of),
+                    };
+                    if let Some(code) = code {
+                        return code;
                     }
                     tokio::select! {
                         _ = exits.recv() => {}
+                        // One that becomes a daemon gives no sign of that.
+                        () = tokio::time::sleep(LOOK_GAP), if remains.as_ref().is_some_and(Remains::is_waiting) => {}
                         // An interactive shell ignores the TERM that it has had too.
                         _ = terminations.recv(), if has_pty => { _ = kill_process_group(process, Signal::HUP) }
                     }

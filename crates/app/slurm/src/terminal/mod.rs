@@ -11,9 +11,11 @@
 //! |---|---|
 //! | `session` | the user's end |
 //! | `far_end` | the worker's end |
+//! | `remains` | what an atomic shell leaves running |
 //! | `tty` | pseudo-terminals, raw mode and blocking files |
 
 pub mod far_end;
+mod remains;
 pub mod session;
 pub mod tty;
 
@@ -33,6 +35,8 @@ use self::tty::{Blocking, WindowSize};
 const STDIN: usize = 0;
 const STDOUT: usize = 1;
 const STDERR: usize = 2;
+/// The exit code of a command that was hung up.
+const HUNG_UP: u8 = 128 + rustix::process::Signal::HUP.as_raw() as u8;
 
 /// All that one end has to tell the other. Since format 8.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -86,6 +86,13 @@ impl Descendants {
         exits.into_iter().find(|(pid, _)| *pid == command).map(|(_, status)| status)
     }
 
+    /// As [`reap`](Self::reap), for a command that leads a session. Gives each child in that, with its status if it has exited.
+    pub fn reap_session(&self, leader: Pid) -> Vec<(Pid, Option<ExitStatus>)> {
+        let is_member = |child| procfs::stat(child).is_some_and(|stat| stat.session == leader.as_raw_pid());
+        let children = self.children().into_iter().map(|child| (child, is_member(child), reap(child)));
+        children.filter_map(|(child, is_member, exit)| is_member.then_some((child, exit.map(|it| it.1)))).collect()
+    }
+
     /// For after the command has exited 0. It gives nothing while there is more to wait for: call it again after
     /// [`pause`](Self::pause). Otherwise no descendant is left, and an error reads on from "the command".
     pub fn try_finish(&mut self) -> Option<Result<(), String>> {
@@ -147,6 +154,11 @@ impl Descendants {
     /// Names the processes that [`try_finish`](Self::try_finish) waits for.
     pub fn awaited(&self) -> String {
         name_leaves(self.children().into_iter().filter(|&child| !is_daemon(child)).collect())
+    }
+
+    /// Names the processes of that session that are still at work.
+    pub fn awaited_in_session(members: &[(Pid, Option<ExitStatus>)]) -> String {
+        name_leaves(members.iter().filter(|(_, status)| status.is_none()).map(|&(pid, _)| pid).collect())
     }
 
     /// Sends SIGTERM to all of them at once.

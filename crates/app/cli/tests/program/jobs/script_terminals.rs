@@ -171,6 +171,23 @@ fn an_atomic_shell_commits_only_if_it_exits_0() {
 }
 
 #[test]
+fn an_atomic_shell_never_commits_half_of_what_it_has_left_running() {
+    let Some(rig) = rig(1) else { return };
+    let mut window = Window::with_shell(&rig, &format!("{SRUN} --atomic --pty {SHELL}"));
+    window
+        .ask("echo a > both; { until [ -e $TMPDIR/go ]; do sleep 0.1; done; echo b >> both; } & exit 0", "waiting for");
+    as_ada(&rig, &format!("{SRUN} --jobid 1 sh -c 'touch $TMPDIR/go' || true"));
+    assert_eq!((window.exit_code(), &*read(&rig, "both")), (Some(0), "a\nb\n"));
+
+    // A shell without job control leaves it in the foreground, where the kernel hangs it up.
+    let script = "echo a > half; { sleep 1000; echo b >> half; } & exit 0";
+    let mut window = Window::open(&rig, &format!("{SRUN} --atomic --pty sh -c '{script}'"));
+    window.expect("was hung up");
+    window.expect("nothing was committed");
+    assert_eq!((window.exit_code(), rig.exists("/ada/half")), (Some(1), false));
+}
+
+#[test]
 fn only_its_owner_gets_a_shell_in_a_running_script_and_finds_what_the_script_has() {
     let Some(rig) = rig(1) else { return };
     rig.add_user("bob", "lab");
