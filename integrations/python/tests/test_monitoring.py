@@ -199,7 +199,7 @@ def test_it_explains_a_night_in_which_a_task_keeps_losing_and_remembers_it_after
     own_cluster.kill(status["scheduler"])
     eventually(lambda: own_cluster.json("status")["scheduler"] not in [None, status["scheduler"]])
     page.open(own_cluster.json("dashboard")["link"])
-    page.shows("#job-timeline", "1published")
+    page.shows("#job-timeline", "1succeeded")
     page.shows("#users", "admin 1")
     assert page.text("#waste").startswith("conflicts") and page.has_painted("#slots", "blue")
     client.close()
