@@ -567,6 +567,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [names-send-escapes-to-terminals](names-send-escapes-to-terminals.md) | `ls` and `snapshot list` sent other users' escapes to the terminal |
 | [namesake-takes-over-an-account](namesake-takes-over-an-account.md) | A user was handed her namesake's account although she had her own |
 | [namesakes-share-an-account](namesakes-share-an-account.md) | Namesakes in two clusters got one task account |
+| [narrow-scripts-starve-a-wide-one-at-a-cap](narrow-scripts-starve-a-wide-one-at-a-cap.md) | At a queue's cap, narrow scripts starve a wide one (open) |
 | [nearly-full-datanode-stops-all-writes](nearly-full-datanode-stops-all-writes.md) | One nearly full datanode stopped all large writes |
 | [nested-block-ends-a-wrappers-transaction](nested-block-ends-a-wrappers-transaction.md) | A nested block ends the transaction of `filecache` or `DirFileSystem` |
 | [nested-sbatch-drops-a-chosen-export-env](nested-sbatch-drops-a-chosen-export-env.md) | `sbatch` within a job dropped a `SLURM_EXPORT_ENV` that its user had set |
