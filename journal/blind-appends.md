@@ -12,8 +12,9 @@ The difficulty is that a lookup does not say what it is for. `test -s log` and `
 
 The coordinator keeps each thread's last *glimpse* beside the read set. A size that anything else has read stays. Any later `stat`, `fstat` or seek to the end reads it again.
 
-**Our first version still conflicted for `echo`.** The C library calls `fstat` on stdout to choose a buffer, and the mount cannot see which field it uses. So an `fstat` of the caller's own stdout or stderr does not count. That weakens serializability, for a program that acts on the size of its own output.
-So does the position after an append, which the kernel gives unasked.
+**Our first version still conflicted for `echo`.** The C library calls `fstat` on stdout to choose a buffer, and the mount cannot see which field it uses. We first excused every `fstat` of the caller's own stdout or stderr. [A review](reviews/mount-0.8.0.md) showed that `test -s /dev/stdout || echo header` then wrote a header after another's line.
+Now the mount reads the call's return address, and excuses only one that lies in glibc's `_IO_file_doallocate`. Excusing all of glibc would not do, since `fseek` takes the end from an `fstat`.
+[The position after an append](bugs/transaction-commits-an-appends-wrong-position.md), which the kernel gives unasked, is still not validated.
 
 ## What is left
 

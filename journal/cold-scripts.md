@@ -29,7 +29,7 @@ The changes were not timed one by one. Each acts on another row.
 | **The coordinator keeps the listings that it has leased.** One is exact for as long as its lease stands, so nothing needs invalidating: a holder gets it only by joining that lease. | the coordinator's row |
 | **The mount stops spinning where that does not pay.** After an answer it polled for 60 µs, for the next request. With no idle core the program cannot run meanwhile, so that was always in vain. | most of the workers' row |
 | **A folder is leased after a sixteenth of a second**, unless such an early lease has been recalled. Python stats its working folder for each module, and the script's log has just been made there. | most of the next script's row |
-| **Pins wait while a program keeps opening small files**, for up to 2 s, unless it asks for a size. | the row of pins |
+| **Pins wait while a program keeps opening small files**, for up to 2 s. Since [a review](reviews/mount-0.8.0.md) they wait only while the cache shows the file unchanged; the counts are from before that. | the row of pins |
 
 ## What was not built, and what to watch
 

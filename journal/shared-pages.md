@@ -22,4 +22,5 @@ It takes Linux 6.9 and root. Otherwise, or if anything fails, each mount has its
 - A mapping keeps the hidden file open, and not the script's own. So a script's pin lasts until the hidden mount has no handle of that version.
 - The kernel lets a node's descriptors all pass through, or none. So a writer gets another node, as beside a log's readers.
 - A read that fails must not pass for the script's own failure. It is recorded on every sharer's mount before the kernel hears of it.
+- A read-only file can still grow, by its maker's descriptor or after a `chmod`. [A review](reviews/mount-0.8.0.md) found that readers then took the old end for the file's. Such a read now fails.
 - Users do not share, since a page that is present tells that another has read it.

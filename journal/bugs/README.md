@@ -1073,6 +1073,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tightened-root-refuses-every-restore](tightened-root-refuses-every-restore.md) | A root that had lost its sticky bit barred every restore |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
+| [transaction-commits-an-appends-wrong-position](transaction-commits-an-appends-wrong-position.md) | A transaction can commit a wrong position of an append (open) |
 | [transactions-writes-have-early-times](transactions-writes-have-early-times.md) | What a mounted transaction writes has times from before its commit (open) |
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |

@@ -4,7 +4,7 @@
 //! and if its thread goes on to open the file just to append, that read is [withdrawn](SizeUse). Any later question about the size
 //! counts as a read again.
 //!
-//! One question does not count: an `fstat` of the caller's own stdout or stderr, which the C library makes to choose a buffer.
+//! One question does not count: the `fstat` by which the C library [chooses a buffer](crate::stdio), since that drops the size.
 
 use pactfs_types::op::{Op, Step};
 use pactfs_types::open_files::SizeUse;
@@ -15,6 +15,7 @@ use crate::opener::Opening;
 use crate::processes::inspect;
 use crate::state::State;
 use crate::stats::stat_op;
+use crate::stdio::is_choosing_a_buffer;
 use crate::tree::Tree;
 
 /// The glimpses of further threads are not withdrawn.
@@ -58,8 +59,7 @@ impl Tree {
             (state.end_glimpse(thread), state.files.first().filter(|_| state.is_size_unread).map(|it| it.grip.clone()))
         };
         let Some(grip) = grip else { return Ok(true) };
-        let shown = self.door.kernel_file(node.inode);
-        if !is_by_path && !is_by_handle && inspect(move || shown.is_output_of(thread)).await == Some(true) {
+        if !is_by_path && !is_by_handle && inspect(move || is_choosing_a_buffer(thread)).await == Some(true) {
             return Ok(false);
         }
         grip.tenant.files.run(vec![stat_op(&grip.path)]).await?;

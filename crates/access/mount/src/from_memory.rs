@@ -2,10 +2,10 @@
 //!
 //! The file's bytes take the place of a pin. In all else it is an ordinary open file, with a handle of its user's. If it
 //! stays open, it is pinned after all, together with the others that have, so that it can [follow](crate::following) appends.
-//! While a program keeps opening such files, as one does that loads its libraries, their pins wait unless it asks for a size.
+//! While a program keeps opening such files, as one does that loads its libraries, their pins wait for as long as the cache shows
+//! them unchanged.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use pactfs_client::CachedFile;
 use pactfs_types::op::Stat;
@@ -17,9 +17,6 @@ use crate::state::State;
 use crate::tenants::{Grip, Tenant};
 use crate::tree::Tree;
 
-/// Most programs ask for a file's size as they open and read it. One that asks later than this may be following it.
-const READING_TIME: Duration = Duration::from_millis(100);
-
 impl State {
     pub fn is_only_in_memory(&self) -> bool {
         self.base.as_ref().is_some_and(|base| base.whole.is_some() && !base.is_pinned())
@@ -27,10 +24,12 @@ impl State {
 }
 
 impl Tree {
-    /// For a question about a node's size.
-    pub fn pin_if_followed(&self, node: &Arc<Node>) {
-        if Some(node.state.lock()).is_some_and(|it| it.is_only_in_memory() && it.looked_up.elapsed() >= READING_TIME) {
-            self.look_again_if_due(node);
+    /// For a node that is only in memory. The folder's lease stands in for the pin's watch.
+    pub async fn pin_if_changed(self: Arc<Self>, node: Arc<Node>) {
+        let Some(base) = node.state.lock().base.clone() else { return };
+        let cached = self.stat_from_memory(&base.tenant, &node).await;
+        if !matches!(cached, Ok(Some(stat)) if stat.file_version() == base.stat.file_version()) {
+            self.look_again_if_due(&node);
         }
     }
 

@@ -13,7 +13,7 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `own_folders`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `blind_appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `writing`, `appends`, `blind_appends`, `stdio`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
 //! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `shared_pages`, `sharing` | one copy of a large read-only file for all of a user's batch scripts |
@@ -83,6 +83,7 @@ mod snapshots;
 mod spill;
 mod state;
 mod stats;
+mod stdio;
 mod tenants;
 mod tenure;
 mod threads;

@@ -162,6 +162,7 @@ impl Tree {
             let pins = access.read && node.state.lock().reader().is_none();
             let _turn = if pins { Some(node.shared.turn.lock().await) } else { None };
             let opened = self.open_version(tenant, node, opening, pins, retry.as_ref()).await;
+            let may_share = !access.write && opening.may_pass_through && self.may_share(node);
             let mut state = node.state.lock();
             let (grip, pinned) = match opened {
                 Err(FuseError::STALE) if !access.read => {
@@ -193,7 +194,7 @@ impl Tree {
                 return Err(FuseError::STALE);
             }
             if state.files.is_empty() {
-                self.choose_pages(node, &mut state, !access.write && opening.may_pass_through);
+                self.choose_pages(node, &mut state, may_share);
             } else if state.shares_pages() && (access.write || !opening.may_pass_through) {
                 return Err(FuseError::STALE);
             }

@@ -29,12 +29,6 @@ impl KernelFile {
         device == (0, self.device) && number.wrapping_sub(self.first_number) < VERSIONS_MAX
     }
 
-    /// Whether it is the process's stdout or stderr. It may block.
-    pub fn is_output_of(self, process: u32) -> bool {
-        let mut outputs = [1, 2].into_iter().filter_map(|number| Descriptor { process, number }.file());
-        outputs.any(|(device, number)| self.is(device, number))
-    }
-
     /// The process's descriptors of it. It may block.
     pub fn descriptors_in(self, process: u32) -> Vec<Descriptor> {
         descriptors_of(process).filter(|&(_, device, number)| self.is(device, number)).map(|it| it.0).collect()

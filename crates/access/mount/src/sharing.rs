@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use fuser::BackingId;
 use futures::future::BoxFuture;
 use pactfs_types::Error;
+use pactfs_types::op::Stat;
 use rustix::fs::{Mode, OFlags, openat};
 
 use crate::base::Base;
@@ -32,13 +33,18 @@ impl State {
 }
 
 impl Tree {
+    /// A file's maker may write it whatever its mode, and this mount's readers must then keep up.
+    pub fn may_share(&self, node: &Node) -> bool {
+        self.sharing.get().is_some() && !self.versions_of(node).iter().any(|it| it.state.lock().has_writers())
+    }
+
     /// For the first open file of a node.
-    pub fn choose_pages(&self, node: &Node, state: &mut State, only_reads: bool) {
+    pub fn choose_pages(&self, node: &Node, state: &mut State, may_share: bool) {
         state.shared_pages = None;
         let is_finished = state.stat.mode & 0o222 == 0 && state.stat.size >= SHARED_BYTES_MIN;
         // The door's descriptors have the node's own pages.
         let is_still = || state.is_at_rest() && node.unlinking.is_closed() && !state.is_promised();
-        let shares = only_reads && is_finished && self.sharing.get().is_some() && is_still();
+        let shares = may_share && is_finished && is_still();
         state.shared_pages = shares.then(Arc::default);
     }
 
@@ -80,6 +86,11 @@ impl Tree {
 impl SharersMount for Tree {
     fn is_serving(&self) -> bool {
         !self.has_ended.load(Ordering::SeqCst)
+    }
+
+    fn is_extending(&self, file: &Stat) -> bool {
+        let versions = self.nodes.lock().of_inode(file.inode);
+        versions.iter().any(|it| Some(it.state.lock()).is_some_and(|it| it.is_dirty() && it.stat.size > file.size))
     }
 
     fn pin_newest<'a>(&'a self, grip: &'a Grip) -> BoxFuture<'a, Result<Base>> {

@@ -35,6 +35,8 @@ impl Tree {
                     this.tidy(&node);
                     if pins_small_files || !node.state.lock().is_only_in_memory() {
                         this.look_again_if_due(&node);
+                    } else {
+                        tokio::spawn(this.clone().pin_if_changed(node));
                     }
                 }
             }

@@ -57,7 +57,6 @@ impl KernelRequests {
         if self.tree.is_transaction && !self.tree.note_size_asked(&node, request.thread, handle.is_some()).await? {
             return Ok(self.attributes(&self.kernels_stat(&node)));
         }
-        self.tree.pin_if_followed(&node);
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
         self.tree.catch_up_with_own_mount(&node, Some(request.thread), handle.is_some()).await;

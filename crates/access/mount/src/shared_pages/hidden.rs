@@ -21,6 +21,8 @@ use crate::attributes::bare_folder;
 use crate::read_ahead::ReadAheadBudget;
 
 const FOREVER: Duration = Duration::from_secs(1 << 30);
+/// In an outage a reader finds the end where it was, as any other does.
+const LOOK_TIME_MAX: Duration = Duration::from_secs(3);
 /// Reads that wait for a dead datanode must not hold up the rest.
 const BACKGROUND_REQUESTS_MAX: u16 = 4096;
 
@@ -108,7 +110,7 @@ impl Filesystem for Requests {
             return reply.error(Errno::ENOENT);
         };
         *lookups += 1;
-        reply.entry(&FOREVER, &attributes(version), Generation(0));
+        reply.entry_with_ttls(&Duration::ZERO, &FOREVER, &attributes(version), Generation(0));
     }
 
     fn forget(&self, _: &Request, number: INodeNo, forgotten: u64) {
@@ -119,8 +121,17 @@ impl Filesystem for Requests {
             .and_modify(|(_, lookups)| *lookups = lookups.saturating_sub(forgotten));
     }
 
-    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&FOREVER, &self.version(number).map_or(bare_folder(number, 0o500), |version| attributes(&version)));
+    /// The kernel asks with a handle for a read that reaches the end, which a reader must not take for the end of a longer file.
+    fn getattr(&self, _: &Request, number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        let Some(version) = self.version(number) else { return reply.attr(&FOREVER, &bare_folder(number, 0o500)) };
+        self.runtime.spawn(async move {
+            let look = || tokio::time::timeout(LOOK_TIME_MAX, tokio::spawn(version.clone().is_outgrown()));
+            if handle.is_some() && matches!(look().await, Ok(Ok(true))) {
+                reply.error(Errno::ESTALE);
+            } else {
+                reply.attr(&Duration::ZERO, &attributes(&version));
+            }
+        });
     }
 
     fn open(&self, _: &Request, number: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

@@ -5,7 +5,8 @@
 //! passthrough*. The script still opens, pins and locks the file on its own mount, with its own rights.
 //!
 //! Such a descriptor cannot follow an append, be reloaded by a lock, or share a writer's pages. So only a large file that nobody may
-//! write is opened so. It takes Linux 6.9 and root, and otherwise each mount has its own pages.
+//! write is opened so, and if that grows after all, a read at the end fails.
+//! It takes Linux 6.9 and root, and otherwise each mount has its own pages.
 
 mod hidden;
 mod version;

@@ -1,11 +1,13 @@
 //! One version of a file that scripts share. Any of them that has it open may fetch for the others, with its own pin and rights.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use futures::future::BoxFuture;
+use pactfs_types::op::Stat;
 use pactfs_types::{Error, ErrorKind};
 use parking_lot::Mutex;
 
@@ -31,6 +33,8 @@ struct Readers {
 /// A script's own mount.
 pub trait SharersMount: Send + Sync {
     fn is_serving(&self) -> bool;
+    /// Whether it has written past that version's end, and has yet to commit that.
+    fn is_extending(&self, file: &Stat) -> bool;
     fn pin_newest<'a>(&'a self, grip: &'a Grip) -> BoxFuture<'a, Result<Base>>;
     fn note_failed_read(&self, error: Error) -> BoxFuture<'_, ()>;
 }
@@ -97,13 +101,37 @@ impl SharedVersion {
         Err(FuseError::IO)
     }
 
+    /// Whether the file goes on past this version's end. That takes no request while a pin's watch has not fired.
+    pub async fn is_outgrown(self: Arc<Self>) -> bool {
+        let sharers = Vec::from_iter(self.sharers().into_iter().filter_map(|it| Some((it.mount()?, it))));
+        if sharers.iter().any(|(mount, it)| mount.is_extending(&it.base.stat)) {
+            return true;
+        } else if sharers.iter().any(|(_, it)| it.base.is_watched() || it.base.is_rewritten.load(Ordering::Relaxed)) {
+            return false;
+        }
+        for (mount, sharer) in &sharers {
+            let Ok(newest) = mount.pin_newest(&sharer.grip).await else { continue };
+            let size = newest.size();
+            if self.renew(&sharer.base, newest).is_some() {
+                return size > self.size;
+            }
+            sharer.base.is_rewritten.store(true, Ordering::Relaxed);
+            break;
+        }
+        false
+    }
+
     fn sharers(&self) -> Vec<Sharer> {
         self.readers.lock().sharers.clone()
     }
 
     /// A pin ends with its session, and another can be had for as long as the file has these bytes.
     async fn pin_again(&self, mount: &dyn SharersMount, Sharer { grip, base, .. }: &Sharer) -> Option<Arc<Base>> {
-        let renewed = mount.pin_newest(grip).await.ok()?.in_place_of(base)?;
+        self.renew(base, mount.pin_newest(grip).await.ok()?)
+    }
+
+    fn renew(&self, base: &Arc<Base>, newest: Base) -> Option<Arc<Base>> {
+        let renewed = newest.in_place_of(base)?;
         let sharers = &mut self.readers.lock().sharers;
         sharers.iter_mut().filter(|it| Arc::ptr_eq(&it.base, base)).for_each(|it| it.base = renewed.clone());
         Some(renewed)

@@ -74,3 +74,35 @@ fn a_reader_keeps_its_version_if_the_file_is_written_after_all_and_its_lock_is_t
     let said = said_by_scripts(&cluster, &site, 1, program);
     assert_eq!(said, "None None\nb'11' b'1' ESTALE\nb'21' b'13\\x00' None\n");
 }
+
+#[test]
+fn a_reader_does_not_take_its_versions_end_for_that_of_a_file_that_has_grown() {
+    let Some((cluster, site)) = site_with_index() else { return };
+    let program = r#"
+        reader = os.open("index", os.O_RDONLY)
+        os.chmod("index", 0o644)
+        print(os.pread(reader, 9, (16 << 20) - 1))
+        log = os.open("index", os.O_WRONLY | os.O_APPEND)
+        os.write(log, b"2")
+        print(attempt(os.pread, reader, 9, 16 << 20))
+        os.close(log)
+        # The news of a commit is pushed.
+        deadline = time.monotonic() + 60
+        while (end := attempt(os.pread, reader, 9, 16 << 20)) == b"" and time.monotonic() < deadline:
+            time.sleep(0.02)
+        print(end, os.pread(reader, 2, 0))"#;
+    assert_eq!(said_by_scripts(&cluster, &site, 1, program), "b'1'\nESTALE\nESTALE b'11'\n");
+}
+
+/// `cp` gives the copy of a read-only file that mode from the start.
+#[test]
+fn a_reader_follows_a_read_only_file_that_its_own_script_is_still_writing() {
+    let Some((cluster, site)) = site_with_index() else { return };
+    let program = r#"
+        log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o444)
+        os.write(log, b"1" * (16 << 20)), os.fsync(log)
+        reader = os.open("log", os.O_RDONLY)
+        os.write(log, b"2")
+        print(attempt(os.pread, reader, 9, 16 << 20))"#;
+    assert_eq!(said_by_scripts(&cluster, &site, 1, program), "b'2'\n");
+}

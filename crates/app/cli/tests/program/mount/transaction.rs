@@ -164,6 +164,8 @@ fn appends_conflict_only_if_the_program_has_read_the_file_or_asked_its_size() {
         (&format!("python3 -Ic \"{open}; os.fstat(log); os.write(log, b'1')\""), true),
         (&format!("python3 -Ic \"{open}; os.write(log, b'1'); os.lseek(log, 0, 2)\""), true),
         ("test -s log; echo 1 >> log", true),
+        ("{ test -s /dev/stdout || echo header; echo 1; } >> log", true),
+        ("python3 -Ic 'import os; print(os.fstat(1).st_size)' >> log", true),
         ("{ test -s log; echo 1 >> /dev/stdout; } >> log", true),
         ("echo 1 >> log; cat log > /dev/null", true),
         ("exec 3>> log; cat /proc/self/fd/3 > /dev/null; echo 1 >&3", true),
