@@ -228,6 +228,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [locks-rollbacks-reads](reviews/locks-rollbacks-reads.md) | Do resumed jobs, locks, rolled-back namenodes or the new ways of reading give a wrong answer? |
 | [crowds](reviews/crowds.md) | Can readers that pass a block to one another get wrong bytes, or bytes that their tickets do not name? |
 | [routes-0.8.0](reviews/routes-0.8.0.md) | The same for fixed routes. Can they hang or fill memory, and does placement by backlog keep the rules? |
+| [bytes-0.8.0](reviews/bytes-0.8.0.md) | Is the keyed sum sound? Can spans, direct writes, excerpts or leaving a slow datanode lose or falsify a byte? |
 | [disks](reviews/disks.md) | Can following the runbooks lose coded or copied data, and is any command wrong about safety? |
 | [going-back](reviews/going-back.md) | Do the runbooks bring back a file, the namenodes and the whole site, with backups and restores killed at random? |
 | [namenodes-and-totals](reviews/namenodes-and-totals.md) | Do live changes of namenodes, catching up and folders' totals stay right under kills and pauses? |

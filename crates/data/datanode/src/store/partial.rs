@@ -98,7 +98,9 @@ impl PartialCopy {
             _ => part.whole.agrees_with(self.whole),
         };
         let is_new = !self.parts.contains(part.number());
-        if !fits || part.kind != self.kind || !(is_new || self.sums[part.number() as usize] == part.sum) {
+        // A fragment has no sum that would show a writer's part in it.
+        let is_same_sort = (part.kind, part.whole.fragment) == (self.kind, self.whole.fragment);
+        if !fits || !is_same_sort || !(is_new || self.sums[part.number() as usize] == part.sum) {
             return Err(other_content(self.whole.block));
         }
         self.copied_from = self.copied_from.or(part.copied_from);

@@ -1,11 +1,13 @@
 //! Keyed block sums, against a writer who stores other bytes with the same CRCs under its block's id.
 
 use bytes::Bytes;
+use pactfs_compression::StoredChunks;
 use pactfs_datanode::store::{BlockPart, WholeBlock};
 use pactfs_types::block_manager::Fetch;
 use pactfs_types::checksum::{BlockSum, Chunk, SumKind};
+use pactfs_types::coding::Fragment;
 use pactfs_types::config::BLOCK_BYTES_MAX;
-use pactfs_types::datanode::{BlockRange, ReadPermit, Refusal, Request};
+use pactfs_types::datanode::{BlockRange, PART_BYTES, ReadPermit, Refusal, Request};
 use pactfs_types::ticket::{Key, WriteTicket};
 
 use crate::cluster::{Cluster, MASTER_KEY, NOW, alice, read_ticket};
@@ -40,9 +42,13 @@ fn part_of(block: &Block, checksum: BlockSum, number: usize) -> BlockPart {
     BlockPart::of(WholeBlock { checksum: Some(checksum), ..block.whole() }, &block.stored(number)).unwrap()
 }
 
-async fn keep_first_part(store: &TestStore, block: &Block) {
+fn unfinished_first_part(block: &Block) -> BlockPart {
     let (table, body) = (block.stored(0).table().to_vec(), block.stored(0).body().clone());
-    store.put(BlockPart::of_unfinished(block.id, BLOCK_BYTES_MAX, block.kind, 0, table, body).unwrap()).await.unwrap();
+    BlockPart::of_unfinished(block.id, BLOCK_BYTES_MAX, block.kind, 0, table, body).unwrap()
+}
+
+async fn keep_first_part(store: &TestStore, block: &Block) {
+    store.put(unfinished_first_part(block)).await.unwrap();
     assert!(store.keep(block.id, 1).await.unwrap().is_empty());
 }
 
@@ -79,6 +85,26 @@ async fn a_writer_cannot_slip_a_part_into_a_repair() {
     store.put(part_of(&block, sum, 1).copied()).await.unwrap();
     store.put(part_of(&twin, sum, 0)).await.unwrap();
     assert!(store.put(part_of(&block, sum, 2).copied()).await.is_err() && store.held(block.id).is_none());
+}
+
+/// A repair takes over a tag on the strength of fragments, so none may have a byte from a writer.
+#[tokio::test]
+async fn a_writer_cannot_slip_a_part_into_a_fragment() {
+    let [block, twin] = twins().map(|block| Block { kind: SumKind::Plain, ..block });
+    let fragment = Fragment { number: 0, block_bytes: 8 << 20 };
+    let whole =
+        WholeBlock { bytes: fragment.nominal_bytes(), checksum: None, fragment: Some(fragment), ..block.whole() };
+    let label = StoredChunks::uncompressed(block.id, PART_BYTES, block.data.slice(..CHUNK));
+    let last_part = || BlockPart::of(whole, &label).unwrap().copied();
+
+    let store = TestStore::open(TestDisk::default());
+    keep_first_part(&store, &twin).await;
+    assert!(store.put(last_part()).await.is_err() && store.held(block.id).is_none());
+
+    let store = TestStore::open(TestDisk::default());
+    assert_eq!(store.put(last_part()).await, Ok(None));
+    assert!(store.put(unfinished_first_part(&twin)).await.is_err() && store.held(block.id).is_none());
+    assert!(store.put(BlockPart::of(whole, &block.stored(0)).unwrap().copied()).await.unwrap().is_some());
 }
 
 #[tokio::test]
