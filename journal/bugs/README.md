@@ -624,6 +624,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [opener-swaps-one-threads-appends](opener-swaps-one-threads-appends.md) | An opener swaps one thread's appends (open) |
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
+| [outputs-files-keep-an-older-default-acl](outputs-files-keep-an-older-default-acl.md) | The files of a job's output keep an older default ACL (open) |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-backup-clears-an-unanswered-ones-mark](overlapping-backup-clears-an-unanswered-ones-mark.md) | A backup of the metadata removes the mark of an overlapping one that failed, which then frees a real one |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |

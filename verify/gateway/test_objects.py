@@ -73,6 +73,31 @@ def test_a_prefix_goes_with_its_last_key_but_a_real_folder_stays(ada: User, buck
     assert ada.keys(bucket) == ["marked/", "real/"]
 
 
+@pytest.mark.parametrize("closing", ["chmod 700", "setfacl -m u:eve:-", "setfacl -m d:o::-"])
+def test_a_prefix_that_was_closed_outlasts_its_last_key(ada: User, bucket: str, closing: str) -> None:
+    ada.pactfs("setfacl", "-m", "d:g:imaging:rX,d:o::rX", f"/{bucket}")
+    keys = ["closed/x", "left/x"]
+    for key in keys:
+        ada.s3.put_object(Bucket=bucket, Key=key)
+    ada.pactfs(*closing.split(), f"/{bucket}/closed")
+    before = ada.pactfs("getfacl", f"/{bucket}/closed")
+    for key in keys:
+        ada.s3.delete_object(Bucket=bucket, Key=key)
+    assert ada.keys(bucket) == ["closed/"]
+    ada.s3.put_object(Bucket=bucket, Key="closed/y")
+    assert ada.pactfs("getfacl", f"/{bucket}/closed") == before
+
+
+@pytest.mark.parametrize(("closing", "mode"), [("chmod 600", "600"), ("setfacl -m u:eve:-", "600"), ("chmod 444", "644")])
+def test_a_copy_in_parts_is_no_more_open_than_its_source(ada: User, bucket: str, closing: str, mode: str) -> None:
+    ada.s3.put_object(Bucket=bucket, Key="x", Body=bytes(9 * MIB))
+    ada.pactfs(*closing.split(), f"/{bucket}/x")
+    # From 8 MiB up, boto3 copies in parts.
+    ada.s3.copy({"Bucket": bucket, "Key": "x"}, bucket, "copy", ExtraArgs={"Metadata": {"a": "b"}, "MetadataDirective": "REPLACE"})
+    assert ada.s3.head_object(Bucket=bucket, Key="copy")["ETag"].endswith('-2"')
+    assert json.loads(ada.pactfs("stat", f"/{bucket}/copy", "--json"))["mode"] == int(mode, 8)
+
+
 def test_an_etag_and_metadata_never_describe_other_bytes(ada: User, bucket: str) -> None:
     def head(key: str) -> tuple[str, dict[str, str], str | None]:
         answer = ada.s3.head_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
@@ -242,7 +267,7 @@ def test_the_audit_log_names_the_user(cluster: Cluster, ada: User, eve: User, bu
 
     def lines() -> set[tuple[str, str, str, str]]:
         records = map(json.loads, cluster.admin.pactfs("audit", "--path", f"/{bucket}/x", "--json").splitlines())
-        return {(it["user"], it["via"], it["action"], it["outcome"]) for it in records}
+        return {(it["user"], it["via"], it["action"], it["outcome"]) for it in records if it["action"] != "gap"}
 
     done = {(ada.name, "gw1", "create", "done"), (ada.name, "gw1", "read", "done"), (eve.name, "gw1", "inspect", "refused")}
     eventually(lambda: done <= lines())

@@ -1,7 +1,7 @@
 //! A bound on the memory that users' connections hold, by dynamic thresholds, as a switch shares its buffers among its ports.
 //!
 //! Each connection has bounds of its own, but a user may open any number. So all users share one budget for the process, and
-//! a user's share at a port may grow only to what is then left of that. However many try, some is left for the next.
+//! a user's share at a port may grow only to what is then left of that. So each that fills leaves half for the next.
 //! The connection that would take its user past the bound is closed, which our clients ride out like any other broken
 //! connection. Nodes and administrators are not counted.
 

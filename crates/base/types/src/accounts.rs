@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
 use crate::format::Since;
+pub use crate::identity::check_account_name;
 use crate::ticket::{Claim, Key, Signed};
 use crate::{Error, Identity, KeyGeneration, NodeName, Result, Role, User, wire};
 
@@ -152,15 +153,5 @@ impl Revocations {
     /// Tells two lists apart, but for their proofs.
     pub fn digest(&self) -> u64 {
         u64::from_le_bytes(*blake3::hash(&wire::encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
-}
-
-/// Checks a name that goes into a key or an account.
-pub fn check_account_name(name: &str) -> Result<()> {
-    let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
-    if plain && (1..=64).contains(&name.len()) {
-        Ok(())
-    } else {
-        Err(Error::invalid(format!("{name:.80?} cannot name a user or group; use 1 to 64 letters, digits and -_.@")))
     }
 }

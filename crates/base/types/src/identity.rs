@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Reign;
+use crate::{Error, Reign, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -133,5 +133,15 @@ impl User {
     /// Whether it is in every group that `other` is in.
     pub fn covers(&self, other: &Self) -> bool {
         self.is_in(other.primary_group()) && other.groups.iter().all(|group| self.is_in(group))
+    }
+}
+
+/// Checks a name that goes into a key or an account.
+pub fn check_account_name(name: &str) -> Result<()> {
+    let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
+    if plain && (1..=64).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(Error::invalid(format!("{name:.80?} cannot name a user or group; use 1 to 64 letters, digits and -_.@")))
     }
 }

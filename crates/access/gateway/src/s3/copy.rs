@@ -48,7 +48,7 @@ pub async fn object(
                 ([target.make_folders(), vec![clone]].concat(), txn.id())
             }
             _ => (
-                target.make_empty().into_iter().chain(share_range(&from, 0..source.stat.size, &to, 0)).collect(),
+                target.make_empty(None).into_iter().chain(share_range(&from, 0..source.stat.size, &to, 0)).collect(),
                 txn.id(),
             ),
         };
@@ -80,8 +80,8 @@ pub async fn part(
             etag if range == (0..source.stat.size) && !etag.contains('-') => etag,
             etag => blake3::hash(format!("{etag} {range:?}").as_bytes()).to_hex()[..32].to_owned(),
         };
-        let (description, mtime_ns) =
-            (Description { size: range.end - range.start, etag, fields: Vec::new() }, now_ns());
+        let fields = vec![(super::multipart::SOURCE_MODE_FIELD.to_owned(), format!("{:o}", source.stat.plain_mode()))];
+        let (description, mtime_ns) = (Description { size: range.end - range.start, etag, fields }, now_ns());
         let mut ops = vec![Op::Create { path: to.clone(), if_exists: IfExists::Truncate, mode: None }];
         ops.extend(share_range(&from, range, &to, 0).chain(description.ops(&to, txn.id(), mtime_ns)));
         Ok((ops, (description.etag, mtime_ns)))

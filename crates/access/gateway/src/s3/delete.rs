@@ -9,11 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::HeaderMap;
 use pactfs_client::{Files, Transaction};
-use pactfs_types::op::{Answer, Detail, Op, Removal, Step};
+use pactfs_types::acl::Acls;
+use pactfs_types::op::{Answer, Detail, Kind, Op, Removal, Stat, Step};
 use pactfs_types::{ErrorKind, FsPath, Result};
 use s3s::{S3Error, S3Request, S3Response, S3Result, dto, s3_error};
 
-use super::place::{check_version, find_bucket, path_of};
+use super::place::{check_version, find_bucket, path_of, stat_folder};
 use crate::body::BodyLog;
 use crate::callers::{Admitted, Caller};
 use crate::checksums::{Algorithm, Hasher};
@@ -24,6 +25,8 @@ use crate::object::{IMPLIED_FOLDER, Object};
 
 /// As in S3.
 const KEYS_MAX: usize = 1000;
+const SET_GROUP_ID: u16 = 0o2000;
+const USUAL_FOLDER_MODE: u16 = 0o755;
 
 /// One key, and what its object must be like.
 struct Deletion {
@@ -150,7 +153,7 @@ impl Deletion {
     }
 }
 
-/// Removes those of `folders` that are implied and empty, and then the same for the folders above them.
+/// Removes those of `folders` that are implied, empty and [as a PUT makes them](is_as_new), and then the same for the folders above them.
 async fn prune(caller: &Caller, mut folders: BTreeSet<FsPath>) -> S3Result<()> {
     loop {
         folders.retain(|folder| folder.names().nth(1).is_some());
@@ -175,14 +178,33 @@ async fn needless(caller: &Caller, files: &Files, folders: Vec<FsPath>) -> Resul
         vec![
             Op::ReadNote { path: path.clone() },
             Op::List { path: path.clone(), after: None, limit: 1, detail: Detail::Names },
+            stat_folder(path),
+            stat_folder(&path.parent().expect("it is in a bucket")),
         ]
     };
     let results = caller.run_each(files, folders.iter().map(look).collect()).await?;
-    let is_needless = |answers: &[Answer]| matches!(answers, [Answer::Note(note), Answer::Listing(names)] if note == IMPLIED_FOLDER && names.entries.is_empty());
-    Ok(folders
-        .into_iter()
-        .zip(results)
-        .filter(|(_, result)| result.as_deref().is_ok_and(is_needless))
-        .map(|it| it.0)
-        .collect())
+    let mut needless = Vec::new();
+    for (path, result) in folders.into_iter().zip(results) {
+        if let Ok([Answer::Note(note), Answer::Listing(names), Answer::Stat(folder), Answer::Stat(above)]) =
+            result.as_deref()
+            && note == IMPLIED_FOLDER
+            && names.entries.is_empty()
+            && is_as_new(caller, folder, above).await?
+        {
+            needless.push(path);
+        }
+    }
+    Ok(needless)
+}
+
+/// Whether the caller's next PUT would give it the permissions that it has. One that its owner has closed must not come back open.
+async fn is_as_new(caller: &Caller, folder: &Stat, above: &Stat) -> Result<bool> {
+    let (mode, acls) = above.acls.bequest(Kind::Dir, 0o777).unwrap_or((USUAL_FOLDER_MODE, Acls::NONE));
+    let inherits_group = above.mode & SET_GROUP_ID;
+    Ok(match (folder.mode, &folder.acls) == (mode | inherits_group, &acls) {
+        false => false,
+        true if inherits_group != 0 => folder.group == above.group,
+        // With the usual mode, its group has only everybody's rights.
+        true => acls.is_none() || folder.group == caller.client.whoami().await?.primary_group(),
+    })
 }

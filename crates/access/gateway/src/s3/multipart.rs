@@ -26,6 +26,8 @@ const PARTS_FIELD_BYTES_MAX: usize = 1024;
 const UPLOAD_FIELD: &str = "upload";
 const ALGORITHM_FIELD: &str = "x-amz-checksum-algorithm";
 const TYPE_FIELD: &str = "x-amz-checksum-type";
+/// The field of a copied part's note that has, in octal, the widest mode that lets in nobody whom its source keeps out.
+pub const SOURCE_MODE_FIELD: &str = "source-mode";
 const FULL_OBJECT: &str = "FULL_OBJECT";
 
 pub async fn create(
@@ -139,7 +141,9 @@ async fn assemble(
     let stored = upload.parts(caller, &txn, 0, PARTS_MAX as usize).await?;
     let parts = choose_parts(request.input.multipart_upload.as_ref(), &stored)?;
     let description = describe_whole(request, upload, &begun, &parts)?;
-    let mut ops = Target::look(caller, &txn, path.clone(), &Conditions::of(&request.headers, "")).await?.make_empty();
+    let mut ops = Target::look(caller, &txn, path.clone(), &Conditions::of(&request.headers, ""))
+        .await?
+        .make_empty(mode_of(&parts));
     let mut offset = 0;
     for (number, part) in parts {
         ops.extend(share_range(&upload.part(*number)?, 0..part.stat.size, path, offset));
@@ -152,6 +156,14 @@ async fn assemble(
     }
     ops.push(Op::Remove { path: upload.folder.clone(), what: Removal::Tree });
     Ok((ops, description))
+}
+
+/// Clients copy a large object in parts, and that must not open it. `None` if no part was copied.
+fn mode_of(parts: &[&(i32, Object)]) -> Option<u16> {
+    let modes = parts.iter().map(|(_, part)| u16::from_str_radix(part.field(SOURCE_MODE_FIELD)?, 8).ok());
+    let is_copy = modes.clone().any(|mode| mode.is_some());
+    // Its headers can be stored only if its owner may write it.
+    is_copy.then(|| modes.fold(0o777, |all, mode| all & mode.unwrap_or(0o644)) | 0o600)
 }
 
 /// Those of the `stored` parts that the request lists, if they are as it says.

@@ -33,7 +33,7 @@ pub async fn put(
     let received = receive(&change, &request, body, Some(target.copies), None).await?;
     let (txn, headers) = (change.own_transaction().expect("it is part of no other"), received.headers());
     let describe = received.describe(fields).ops(&target.path, txn, now_ns());
-    change.extend(caller.confined(target.make_empty()));
+    change.extend(caller.confined(target.make_empty(None)));
     received.write_to(&mut change, &target.path).await?;
     change.extend(describe);
     match change.apply().await {

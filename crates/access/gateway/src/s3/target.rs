@@ -84,7 +84,8 @@ impl Target {
 
     /// These leave an empty file there, or a folder. If the write is conditional they fail, as existing or as not found,
     /// unless the commit finds what [`Self::look`] did. So nobody's change comes in between, by whatever way it is made.
-    pub fn make_empty(&self) -> Step {
+    /// `mode` is for a file that is new.
+    pub fn make_empty(&self, mode: Option<u16>) -> Step {
         let (path, mut ops) = (self.path.clone(), self.make_folders());
         let must_be_new = self.is_conditional && self.existing.is_none();
         if let Some(Object { stat, .. }) =
@@ -94,11 +95,9 @@ impl Target {
         }
         ops.push(match path.must_be_folder() {
             true => Op::Mkdir { path, parents: !must_be_new, mode: None },
-            false => Op::Create {
-                path,
-                if_exists: if must_be_new { IfExists::Refuse } else { IfExists::Truncate },
-                mode: None,
-            },
+            false => {
+                Op::Create { path, if_exists: if must_be_new { IfExists::Refuse } else { IfExists::Truncate }, mode }
+            }
         });
         ops
     }

@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pactfs_client::{Files, Reader, Spool, SpooledPage, TO_THE_END};
 use pactfs_transfer::LocalAccounts;
+use pactfs_types::acl::Acls;
 use pactfs_types::op::{Fields, Kind, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use pactfs_types::{FsPath, InodeId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mknodat};
@@ -180,19 +181,19 @@ impl Tree {
         Ok(())
     }
 
-    fn keep_folders_attributes(&self, root: &File, top: &Stat) -> io::Result<()> {
+    fn keep_folders_attributes(&self, root: &File, top: &Stat, inherited: &Acls) -> io::Result<()> {
         let mut here = root.try_clone()?;
         for stop in self.tour() {
             match stop? {
                 Stop::Enter(name) => here = open_folder(&here, &name)?,
                 Stop::Leave(stat) => {
                     let above = open_folder(&here, "..")?;
-                    keep_attributes(&std::mem::replace(&mut here, above), &stat)?;
+                    keep_attributes(&std::mem::replace(&mut here, above), &stat, inherited)?;
                 }
                 Stop::Other { .. } => {}
             }
         }
-        keep_attributes(root, top)
+        keep_attributes(root, top, inherited)
     }
 
     /// Takes back the modes that would keep us from removing a draft.
@@ -240,7 +241,7 @@ impl Tree {
 
 impl Stop<'_> {
     /// Makes it in the folder `here`. A file is left empty, and returned with where its bytes are.
-    fn make(self, here: &mut File) -> Result<Option<(File, FsPath, Stat)>> {
+    fn make(self, here: &mut File, inherited: &Acls) -> Result<Option<(File, FsPath, Stat)>> {
         match self {
             Self::Enter(name) => {
                 rustix::fs::mkdirat(&*here, &name, Mode::RWXU)?;
@@ -251,7 +252,7 @@ impl Stop<'_> {
                 let made = rustix::fs::symlinkat(target, &*here, &name);
                 made.with_context(|| format!("cannot make the link {name} of {folder}"))?;
             }
-            Self::Other { name, stat, .. } if stat.kind.is_special() => make_special(here, &name, &stat)?,
+            Self::Other { name, stat, .. } if stat.kind.is_special() => make_special(here, &name, &stat, inherited)?,
             Self::Other { folder, name, stat } => {
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
                 let file = rustix::fs::openat(&*here, &name, flags, Mode::RUSR | Mode::WUSR)?;
@@ -366,7 +367,7 @@ impl GetArgs {
         };
         let draft = draft_builder().tempfile_in(folder_of(&name))?;
         download(files, &self.path, draft.as_file(), &progress).await?;
-        keep_attributes(draft.as_file(), stat)?;
+        keep_attributes(draft.as_file(), stat, &acls_above(&name)?)?;
         draft.as_file().sync_all()?;
         let file = draft.persist(&name)?;
         Ok(sync_name(&name, &file)?)
@@ -385,19 +386,20 @@ impl GetArgs {
         let draft = draft_builder().permissions(Permissions::from_mode(0o700)).tempdir_in(folder_of(&self.local))?;
         let progress = output::byte_progress(Some(tree.bytes));
         let root = File::open(draft.path())?;
-        let mut here = root.try_clone()?;
-        let made =
-            tree.tour().filter_map(|stop| stop.map_err(Into::into).and_then(|stop| stop.make(&mut here)).transpose());
+        let (mut here, inherited) = (root.try_clone()?, &acls_above(&self.local)?);
+        let made = tree
+            .tour()
+            .filter_map(|stop| stop.map_err(Into::into).and_then(|stop| stop.make(&mut here, inherited)).transpose());
         let get_one = async |made: Result<(File, FsPath, Stat)>| {
             let (file, path, stat) = made?;
             download(files, &path, &file, &progress).await?;
-            keep_attributes(&file, &stat)?;
+            keep_attributes(&file, &stat, inherited)?;
             anyhow::Ok(streams::close(file)?)
         };
         futures::stream::iter(made).map(get_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         // Only now, since their modes may keep us from filling them.
         let named = tree
-            .keep_folders_attributes(&root, top)
+            .keep_folders_attributes(&root, top, inherited)
             .and_then(|()| Ok(rustix::fs::syncfs(&root)?))
             .and_then(|()| fs::rename(draft.path(), &self.local));
         if named.is_ok() {
@@ -415,25 +417,33 @@ fn draft_builder() -> tempfile::Builder<'static, 'static> {
     builder
 }
 
-fn make_special(here: &File, name: &str, stat: &Stat) -> io::Result<()> {
+/// Those of the folder that holds `local`.
+fn acls_above(local: &Path) -> Result<Acls> {
+    let folder = rustix::fs::open(folder_of(local), OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    Ok(ACCOUNTS.acls_of(folder, Kind::Dir, 0)?.1)
+}
+
+fn make_special(here: &File, name: &str, stat: &Stat, inherited: &Acls) -> io::Result<()> {
     let kind = if stat.kind == Kind::Fifo { FileType::Fifo } else { FileType::Socket };
     mknodat(here, name, kind, Mode::empty(), 0)?;
     if stat.acls.is_none() {
-        return Ok(rustix::fs::chmodat(here, name, Mode::from_raw_mode((stat.mode & 0o777).into()), AtFlags::empty())?);
+        let (mode, _) = inherited.of_copy(stat.kind, stat.mode & 0o777, &stat.acls);
+        return Ok(rustix::fs::chmodat(here, name, Mode::from_raw_mode(mode.into()), AtFlags::empty())?);
     }
     let made = rustix::fs::openat(here, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
     ACCOUNTS.set_mode_and_acls(made, stat.kind, stat.mode & 0o777, &stat.acls).map_err(io::Error::other)
 }
 
-fn keep_attributes(local: &File, stat: &Stat) -> io::Result<()> {
+fn keep_attributes(local: &File, stat: &Stat, inherited: &Acls) -> io::Result<()> {
     let since = Duration::from_nanos(stat.mtime_ns.unsigned_abs());
     local.set_modified(if stat.mtime_ns < 0 { UNIX_EPOCH - since } else { UNIX_EPOCH + since })?;
     // The copy has another owner, with whose rights a program was never meant to run.
     let bits = if stat.kind == Kind::Dir { 0o3777 } else { 0o777 };
+    let (mode, _) = inherited.of_copy(stat.kind, stat.mode & bits, &stat.acls);
     match stat.acls.is_none() {
         // It keeps any ACL that it has inherited.
-        true => local.set_permissions(Permissions::from_mode((stat.mode & bits).into())),
-        false => ACCOUNTS.set_mode_and_acls(local, stat.kind, stat.mode & bits, &stat.acls).map_err(io::Error::other),
+        true => local.set_permissions(Permissions::from_mode(mode.into())),
+        false => ACCOUNTS.set_mode_and_acls(local, stat.kind, mode, &stat.acls).map_err(io::Error::other),
     }
 }
 

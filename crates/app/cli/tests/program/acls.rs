@@ -101,7 +101,8 @@ fn a_copy_of_what_has_no_acl_inherits_as_a_new_file_does_but_a_restore_does_not(
         pactfs import tree /tree; pactfs snapshot create s; pactfs backup create vault
         cp -r tree shared/expected; getfacl tree/sub tree/sub/f | sed 's|file: tree|file: shared/expected|' | setfacl --restore -
         pactfs import tree /shared/imported; pactfs put -r tree /shared/put; pactfs cp -r /tree /shared/copied; pactfs export /tree shared/exported
-        for copy in /shared/imported /shared/put /shared/copied shared/exported; do same shared/expected $copy; done
+        pactfs get -r /tree shared/got
+        for copy in /shared/imported /shared/put /shared/copied shared/exported shared/got; do same shared/expected $copy; done
         pactfs cp --at s -r /tree /shared/revived; pactfs backup restore vault /tree /shared/restored
         same tree /shared/revived; same tree /shared/restored"#
     ));
@@ -136,6 +137,40 @@ fn a_jobs_output_inherits_as_if_it_were_made_in_place_and_keeps_the_acls_of_what
         as ada setfacl -R -x g:imaging,d:g:imaging -m u:eve:rX,d:u:eve:rX /shared/out; pactfs getfacl /shared/out > before
         as ada job run --again j.toml; pactfs getfacl /shared/out | diff before - >&2
         as eve get -r /shared/out second; if as bob ls /shared/out; then exit 1; fi"#);
+}
+
+#[test]
+fn get_opens_no_more_than_the_local_default_acl_does() {
+    let printed = Cluster::new()
+        .sh("setfacl -b .; echo x | pactfs put - /t/f; mkdir closed; setfacl -m d:g::-,d:o::- closed
+        pactfs get /t/f closed/f; pactfs get -r /t closed/t; stat -c %a closed/{f,t,t/f}");
+    assert_eq!(printed, "600\n700\n600\n");
+}
+
+#[test]
+fn those_kept_out_by_a_group_that_nobody_here_can_be_in_stay_out() {
+    let cluster = Cluster::new();
+    cluster.add_user("eve", "lab");
+    cluster.sh(r#"setfacl -b .; umask 022; mkdir t; touch t/{closed,open}; echo 'domain guests:x:0:' > group
+        unshare --map-root-user --mount sh -ec 'setfacl -m g:0:- t/closed; setfacl -m g:0:r t/open
+            mount --bind group /etc/group; pactfs put -r t /t'
+        pactfs getfacl /t/closed | grep guests; pactfs chown :lab2 /t/closed; pactfs --cluster eve.toml cat /t/open"#);
+    cluster.try_sh("pactfs --cluster eve.toml cat /t/closed").failed(1, "eve is refused");
+}
+
+#[test]
+fn a_share_that_is_withdrawn_while_a_job_runs_does_not_open_its_output() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    for (user, group) in [("ada", "lab"), ("bob", "imaging"), ("eve", "sales")] {
+        cluster.add_user(user, group);
+    }
+    cluster.sh(r#"echo a | pactfs put - /in; pactfs mkdir /shared; pactfs chown ada:lab /shared
+        pactfs setfacl -m d:g:imaging:rX,d:u:eve:rX,d:o::- /shared
+        printf '%s\n' 'name = "j"' 'input = ["/in"]' 'output = "/shared/out"' \
+            "map.command = 'until test -e $PWD/go; do sleep 0.1; done; cat'" > j.toml
+        pactfs --cluster ada.toml job submit j.toml; pactfs setfacl -R -x d:g:imaging /shared; touch go
+        pactfs --cluster ada.toml job wait j; pactfs --cluster eve.toml get -r /shared/out got"#);
+    cluster.try_sh("pactfs --cluster bob.toml get -r /shared/out leaked").failed(1, "bob is refused");
 }
 
 #[test]

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::xattr::{ACCESS_XATTR, DEFAULT_XATTR};
+use crate::identity::check_account_name;
 use crate::kind::Kind;
 use crate::{Error, Result, User};
 
@@ -182,6 +183,12 @@ impl Acl {
     pub fn within_limits(mut self) -> Self {
         let mut room = 0..NAMED_MAX;
         self.retain(|whom| whom.is_valid() && room.next().is_some());
+        // Nobody can be in a group such as `domain guests` here, so those whom it kept out would count as anybody else.
+        for (whom, rights) in &self.named {
+            if matches!(whom, Named::Group(name) if check_account_name(name).is_err()) {
+                self.other &= rights & self.mask.unwrap_or(0o7);
+            }
+        }
         self
     }
 

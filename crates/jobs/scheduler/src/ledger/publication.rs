@@ -8,19 +8,21 @@ use pactfs_client::{Client, Files, ListedPage, Lister, Transaction};
 use pactfs_job_api::JobState;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::Job;
+use pactfs_job_api::record::decode_within;
 use pactfs_job_api::spec::Spec;
 use pactfs_job_api::win::Win;
 use pactfs_types::acl::{Acl, AclChange, Acls};
 use pactfs_types::coding::Coding;
-use pactfs_types::op::{Answer, AttributeChange, Detail, Kind, Op, PAGE_MAX, Removal, Stat};
+use pactfs_types::op::{Answer, AttributeChange, Detail, Fields, Kind, Op, PAGE_MAX, Removal, Stat};
 use pactfs_types::site::link_destination;
 use pactfs_types::used_rows::digest;
+use pactfs_types::wire::USER_VALUES_MAX;
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use rustc_hash::FxHashSet;
 use tokio::sync::{OnceCell, SetOnce};
 
 use super::win_records::{read_machine_paths, require_records};
-use super::{Ledger, encode, folder, persist, replaced, stat};
+use super::{Ledger, bytes_in, encode, folder, persist, read_note, replaced, stat};
 use crate::planning::inputs::is_absence;
 use crate::planning::provenance::{InputDigest, Publication};
 
@@ -41,6 +43,14 @@ pub(crate) struct Inherited {
     /// Only its three digits.
     pub mode: u16,
     pub acls: Acls,
+}
+
+impl Inherited {
+    /// Notes the ACLs, so that publication can tell whether the default ACL has changed since. An empty note stands for none.
+    pub fn record(&self, job: &Job) -> Op {
+        let note = if self.acls.is_none() { Default::default() } else { encode(&self.acls) };
+        Op::WriteNote { path: job.id.work(), note }
+    }
 }
 
 impl Ledger {
@@ -88,11 +98,21 @@ impl Ledger {
     ) -> Result<JobState> {
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
-            let looks = [id.work(), job.published(), id.cancelled(), id.out(), output.clone()].map(stat);
-            let (out, is_occupied) = match self.look(&txn, looks).await? {
+            let parent = output.parent().expect("never the root");
+            let looks = [
+                read_note(id.work()),
+                stat(job.published()),
+                stat(id.cancelled()),
+                Op::StatFields { path: parent, follow: true, fields: Fields::Basic },
+                stat(id.out()),
+                stat(output.clone()),
+            ];
+            let (record, above, out, is_occupied) = match self.look(&txn, looks).await? {
                 [_, Some(_), ..] => return Ok(JobState::Published),
                 [None, ..] | [_, _, Some(_), ..] => return Ok(JobState::Cancelled),
-                [.., Some(Answer::Stat(out)), occupant] => (out, occupant.is_some()),
+                [Some(record), _, _, above, Some(Answer::Stat(out)), occupant] => {
+                    (record, above, out, occupant.is_some())
+                }
                 _ => return Err(Error::not_found("a task has removed $PACTFS_OUT")),
             };
             // They are more than a transaction may read, and none is ever rewritten.
@@ -104,6 +124,11 @@ impl Ledger {
                 let acl = Some(Box::new(AclChange::Both(acls)));
                 let change = AttributeChange { mode: Some(mode), group: Some(old.group), acl, ..Default::default() };
                 step.push(Op::SetAttributes { path: output.clone(), change });
+            } else if let Some(Answer::Stat(above)) = above {
+                // The submitter could have forged it. If no folder is above, one is made now, with the newest default ACL.
+                let then = decode_within(bytes_in(&record), USER_VALUES_MAX).unwrap_or_default();
+                let change = inherit_anew(&out, &then, &above.acls);
+                step.extend(change.map(|change| Op::SetAttributes { path: output.clone(), change }));
             }
             if is_occupied && !job.spec.replaced_is_kept_for().is_zero() {
                 step.push(Op::KeepRemoved { folder: replaced::folder_for(job, self.host.wall_clock())? });
@@ -329,6 +354,16 @@ async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
         Err(error) if is_absence(&error) => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// If the default ACL above the output has changed since `out` inherited `then`, those whom it no longer names must not get in.
+fn inherit_anew(out: &Stat, then: &Acls, above: &Acls) -> Option<AttributeChange> {
+    (above.default_acl() != then.default_acl()).then(|| {
+        // Whomever a task has kept out stays out.
+        let most = if out.acls == *then { out.mode } else { out.plain_mode() };
+        let (mode, acls) = above.bequest(Kind::Dir, most).unwrap_or((out.plain_mode(), Acls::NONE));
+        AttributeChange { mode: Some(mode), acl: Some(Box::new(AclChange::Both(acls))), ..Default::default() }
+    })
 }
 
 /// The mode and the ACLs that `out` takes from what it replaces. Whoever could read a file may enter the folder in its place.

@@ -167,9 +167,9 @@ impl Ledger {
             let (job, pinning) = pin_unless_waiting(&txn, job)?;
             // The submitter could have put something else in its place.
             let is_own = matches!(out, Some(Answer::Stat(out)) if out.kind == Kind::Dir && out.owner == job.user.name);
-            let inheriting = inherited.filter(|_| is_own).map(|inherited| inherit(&job, inherited));
+            let inheriting = inherited.filter(|_| is_own).map(|it| [inherit(&job, it), it.record(&job)]);
             let note = Op::WriteNote { path: id.folder(), note: encode(&job) };
-            let step = pinning.into_iter().chain(inheriting).chain([note]);
+            let step = pinning.into_iter().chain(inheriting.into_iter().flatten()).chain([note]);
             failpoint("starting").await;
             txn.commit_with(step.collect()).await.map(|()| Some(job))
         })
@@ -341,6 +341,7 @@ fn make_folder(job: &Job, inherited: &Inherited) -> Result<Vec<Op>> {
         folder(job.wins(), 0o700),
         Op::SetAttributes { path: job.wins(), change: AttributeChange { copies: Some(COPIES_MIN), ..submitters } },
     ];
+    step.extend((!inherited.acls.is_none()).then(|| inherited.record(job)));
     step.extend(job.spec.reduce.as_ref().map(|_| open_for_maps(job)));
     Ok(step)
 }

@@ -6,7 +6,7 @@
 use pactfs_namespace::ReadView;
 use pactfs_types::coordinator::{Execute, Refusal, Request, Start};
 use pactfs_types::delegation::Delegation;
-use pactfs_types::op::{AttributeChange, Op, Removal, SYSTEM_FOLDER, Step};
+use pactfs_types::op::{AttributeChange, IfExists, Op, Removal, SYSTEM_FOLDER, Step};
 use pactfs_types::tokens::{Scope, Token, UPLOADS_FOLDER};
 use pactfs_types::{Error, FsPath, accounts, block_manager};
 
@@ -94,6 +94,8 @@ fn allows(scope: &Scope, op: &Op) -> bool {
         }
         Op::Mkdir { path, mode: None | Some(0o700), .. }
         | Op::Create { path, mode: None, .. }
+        // These leave the mode of a file that exists.
+        | Op::Create { path, mode: Some(0..=0o777), if_exists: IfExists::Refuse | IfExists::Truncate }
         | Op::Write { path, .. }
         | Op::ReadXattrs { path }
         | Op::ChangeXattr { path, .. }

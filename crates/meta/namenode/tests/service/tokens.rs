@@ -139,6 +139,8 @@ async fn an_administrators_key_makes_no_administrator() {
         Op::SetAttributes { path: path("/"), change: AttributeChange { mode: Some(0o777), ..Default::default() } },
         Op::Remove { path: path("/ada"), what: Removal::Tree },
         Op::CreateSnapshot { name: "s".into() },
+        // It would give that mode to a file that exists.
+        Op::Create { path: path("/f"), if_exists: pactfs_types::op::IfExists::Overwrite, mode: Some(0o666) },
         mkdir("/.pactfs/x"),
         mkdir("/.pactfs/uploads/ada"),
     ];
