@@ -5,6 +5,7 @@
 //!
 //! A *standing* connection costs about 32 KiB at each end, and a keepalive probe every five minutes.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub async fn keep_connections(cluster: &ClusterLink, count: usize) -> Infallible
     if count == 0 {
         return std::future::pending().await;
     }
+    // A connection stands for good, so the same ones must be chosen however the list changes.
+    let mut chosen = BTreeSet::new();
     loop {
         host.sleep(gap / 2 + gap * (host.random() % 64) as u32 / 64).await;
         if cluster.datanodes.refresh(cluster.deadline()).await.is_err() {
@@ -35,7 +38,11 @@ pub async fn keep_connections(cluster: &ClusterLink, count: usize) -> Infallible
         let mut wanted = cluster.datanodes.connections(start);
         gap = if wanted.len() > most { LOOK_GAP_MIN } else { LOOK_GAP_MAX.min(gap * 2) };
         most = most.max(wanted.len());
-        wanted.truncate(count);
+        chosen.retain(|&(name, _)| cluster.datanodes.peer(name).is_some());
+        wanted.retain(|(peer, lane)| {
+            let connection = (peer.name, *lane as usize);
+            chosen.contains(&connection) || (chosen.len() < count && chosen.insert(connection))
+        });
         let paced = stream::iter(wanted).then(|(peer, lane)| async move {
             if !peer.is_dialed(lane) {
                 host.sleep(DIAL_GAP).await;

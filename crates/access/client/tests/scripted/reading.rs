@@ -201,3 +201,17 @@ async fn standing_connections_are_opened_before_any_read_and_no_more_than_were_a
     stage.until(|world| world.lists_fetched >= 2 && world.disks.iter().filter(|it| it.probes > 0).count() >= 3).await;
     assert_eq!(stage.world().disks.iter().filter(|disk| disk.probes > 0).count(), 3);
 }
+
+#[tokio::test]
+async fn standing_connections_grow_no_more_when_the_list_of_datanodes_changes() {
+    let stage = Stage::new("abcdef", Options { near: Some("nowhere".into()), ..patient() });
+    let probed = |disks: &[crate::stage::Disk]| disks.iter().filter(|disk| disk.probes > 0).count();
+    stage.world().datanodes.iter_mut().enumerate().for_each(|(place, it)| it.live = place % 3 == 0);
+    let _keeping = stage.client.keep_connections(2);
+    stage.until(|world| probed(&world.disks) >= 2).await;
+
+    stage.world().datanodes.iter_mut().for_each(|it| it.live = true);
+    let fetched = stage.world().lists_fetched;
+    stage.until(|world| world.lists_fetched >= fetched + 2).await;
+    assert_eq!(probed(&stage.world().disks), 2);
+}
