@@ -250,6 +250,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [local-disk-0.8.0](reviews/local-disk-0.8.0.md) | Which known losses and wrong answers of Python, Spark and `srun` does a local disk have too? |
 | [mount-0.8.0](reviews/mount-0.8.0.md) | Do blind appends, kept listings, deferred creates and shared pages give a wrong answer in silence? |
 | [acls-0.8.0](reviews/acls-0.8.0.md) | Does a user whom an ACL refuses reach anything, before or after it is narrowed? Do proved revocations hold? |
+| [night-0.8.0](reviews/night-0.8.0.md) | Does relinking a clone endanger its bytes, and do members' maps or excerpts show what they should not? |
 | [gateway-0.8.0](reviews/gateway-0.8.0.md) | Does somebody who should be refused reach anything through an S3 key, a link or a stolen gateway's file? |
 | [slurm-0.8.0](reviews/slurm-0.8.0.md) | Do terminals admit only their owner, keep streams whole and commit only whole work? Do backfill, affinity and limits hold? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |

@@ -25,4 +25,4 @@ A file of 64 MiB got 300,000 writes of 64 bytes, and two clones. Each figure is 
 | after | 7 | 1.6 times, with relinking still under way |
 | after, watched for longer | | 0.8 times from second 38 on: 64 MiB for all three |
 
-A clone that was itself overwritten densely still gets its own copy of that part. So does one whose turn comes after a failover, or after four million other pieces.
+A clone that was itself overwritten densely still gets its own copy of that part. So does one whose turn comes after a failover, after four million other pieces, or [while the new block is short of sound copies](bugs/relinked-clone-trades-sound-blocks-for-absent-ones.md).

@@ -724,6 +724,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [refused-truncates-stall-all-commits](refused-truncates-stall-all-commits.md) | One user's refused truncates stopped everybody's commits |
 | [relative-link-published-for-bytes](relative-link-published-for-bytes.md) | A relative link was published in place of bytes that were then thrown away |
 | [relative-link-through-link-loses-replaced-file](relative-link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two relative links |
+| [relinked-clone-trades-sound-blocks-for-absent-ones](relinked-clone-trades-sound-blocks-for-absent-ones.md) | Compaction pointed a clone at a block whose datanodes were all down |
 | [relinked-writer-loses-its-name](relinked-writer-loses-its-name.md) | A file that was put in place by `link` lost that name to eight others |
 | [remade-link-above-output-is-refused](remade-link-above-output-is-refused.md) | A task that made a link above its job's output again, unchanged, was refused |
 | [remapping-program-starves-a-writer](remapping-program-starves-a-writer.md) | A program that keeps mapping a file for a moment keeps out another mount's writer (open) |

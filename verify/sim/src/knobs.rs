@@ -51,6 +51,7 @@ pub struct Knobs {
     /// Each machine's clock runs at one of these, in thousandths of the true rate.
     pub clock_rates: [u32; 5],
     pub has_open_files: bool,
+    pub has_tiny_clones: bool,
 }
 
 pub fn names(prefix: &str, count: usize) -> impl Iterator<Item = NodeName> {
@@ -100,6 +101,7 @@ impl Knobs {
             has_leases: false,
             clock_rates: [1000, 1000, 1000, 800, 1250],
             has_open_files: false,
+            has_tiny_clones: false,
         }
     }
 

@@ -17,6 +17,7 @@
 //! scripts/simulate 0 --seeds 10000 --members
 //! scripts/simulate 0 --seeds 10000 --leases
 //! scripts/simulate 0 --seeds 10000 --open-files
+//! scripts/simulate 0 --seeds 10000 --clones
 //! scripts/simulate 0 --seeds 10000 --routes
 //! scripts/simulate 4711 --log debug
 //! ```
@@ -101,6 +102,19 @@ pub fn run_patched(seed: u64) -> RunReport {
     });
     tracing::debug!("{:?}", world.knobs);
     world.host.detach(story::count_patches(world.clone()));
+    world.run(story::tell(world.clone()))
+}
+
+/// As [`run`], but files are also cut into tiny pieces and cloned, so that compaction relinks the clones.
+pub fn run_clones(seed: u64) -> RunReport {
+    let world = World::adjusted(seed, |knobs| {
+        (knobs.has_tiny_clones, knobs.has_open_files) = (true, seed.is_multiple_of(3));
+        knobs.namenode.block_manager.compaction_gap /= 4;
+        // At two rows a batch, forgetting so many extents would outlast the run.
+        knobs.namenode.upkeep_rows = knobs.namenode.upkeep_rows.max(32);
+        knobs.namenode.thresholds = if seed.is_multiple_of(2) { Thresholds::USUAL } else { Thresholds::LEAST };
+    });
+    tracing::debug!("{:?}", world.knobs);
     world.run(story::tell(world.clone()))
 }
 

@@ -84,6 +84,11 @@ struct Arguments {
     /// Have all machines read the same files, while the datanodes that pass them on fail.
     #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "cramped", "streams", "coding", "fragments", "batch", "members", "leases", "open_files"])]
     routes: bool,
+    // Covers relinking, which other seeds do not reach. Off, since it adds many rows to every run. Turn it on after a change to
+    // compaction or folding. See journal/reviews/night-0.8.0.md.
+    /// Also cut files into tiny pieces and clone them.
+    #[arg(long, conflicts_with_all = ["jobs", "reads", "scattered", "patched", "cramped", "streams", "coding", "fragments", "batch", "members", "leases", "open_files", "routes"])]
+    clones: bool,
     /// One for each core, unless this says otherwise.
     #[arg(long)]
     threads: Option<usize>,
@@ -118,6 +123,7 @@ fn main() -> ExitCode {
         Arguments { leases: true, .. } => pactfs_sim::run_leases,
         Arguments { open_files: true, .. } => pactfs_sim::run_open_files,
         Arguments { routes: true, .. } => pactfs_sim::run_routes,
+        Arguments { clones: true, .. } => pactfs_sim::run_clones,
         _ => pactfs_sim::run,
     };
     pactfs_sim::run_all(run, arguments.first..arguments.first + arguments.seeds, threads, |run| {

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use pactfs_sim::{
-    EventCounts, run, run_all, run_batch, run_coding, run_cramped, run_fragments, run_jobs, run_leases, run_members,
-    run_open_files, run_patched, run_reads, run_routes, run_scattered, run_streams,
+    EventCounts, run, run_all, run_batch, run_clones, run_coding, run_cramped, run_fragments, run_jobs, run_leases,
+    run_members, run_open_files, run_patched, run_reads, run_routes, run_scattered, run_streams,
 };
 
 /// About a third of them go on to a spell of maintenance, which leaves 300 that are judged straight after their faults.
@@ -13,6 +13,7 @@ const JOB_SEEDS: u64 = 60;
 const READ_SEEDS: u64 = 60;
 const SCATTERED_SEEDS: u64 = 60;
 const PATCHED_SEEDS: u64 = 80;
+const CLONE_SEEDS: u64 = 40;
 const MEMBER_SEEDS: u64 = 40;
 const CRAMPED_SEEDS: u64 = 60;
 const CODING_SEEDS: u64 = 80;
@@ -77,6 +78,11 @@ fn and_if_every_overwrite_is_a_patch() {
     for what in ["patched files", "urgent folds", "folds under way"] {
         assert!(tally.contains_key(what), "no {what}: {tally:#?}");
     }
+}
+
+#[test]
+fn and_if_clones_in_tiny_pieces_are_relinked() {
+    check_seeds(run_clones, CLONE_SEEDS, &["files cloned in tiny pieces"]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::coding::planner::CodingPlanner;
 use crate::context::Context;
 use crate::copier::{Copier, addresses};
 use crate::placement::{PlacementRequest, breadth_floor, breadth_of};
-use crate::registry::{DatanodeTable, Registry};
+use crate::registry::{Datanode, DatanodeTable, Registry};
 use crate::rollback::RollbackGuard;
 use crate::transactions::Transactions;
 use crate::twins::Twins;
@@ -141,7 +141,7 @@ impl Compactor {
         };
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
         let oldest_snapshot = self.context.coordinator.oldest_snapshot();
-        let twins = self.twins.of(&run);
+        let twins = self.safe_twins(&run);
         if twins.iter().any(Option::is_some) {
             let run = run.clone();
             match self.context.sequence(self, move |_, draft| draft.relink(&run, &twins, oldest_snapshot)).await {
@@ -151,6 +151,20 @@ impl Compactor {
             }
         }
         self.rewrite(run, None, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
+    }
+
+    /// The twins whose blocks are as safe as a new one would have to be, since relinking frees the old blocks. A block's row
+    /// cannot tell that: it still lists the copies that are corrupt, or whose datanodes have just gone down.
+    fn safe_twins(&self, run: &ExtentRun) -> Vec<Option<(BlockId, u32)>> {
+        let (view, mut verdicts) = (self.context.view(), BTreeMap::new());
+        let is_live = |name| self.registry.read().is(name, Datanode::is_live);
+        let is_safe = |id| {
+            view.block(id).is_some_and(|block| {
+                !self.bad_copies.is_short(id, &block, is_live) && self.keeps_spread(view, run, block.holders())
+            })
+        };
+        let twins = self.twins.of(run).into_iter();
+        twins.map(|twin| twin.filter(|&(id, _)| *verdicts.entry(id).or_insert_with(|| is_safe(id)))).collect()
     }
 
     /// Has a run stored as one block, which `swap` is to put in its place. Returns whether both succeeded.

@@ -15,6 +15,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Each takes about 30 bytes.
 const PIECES_MAX: usize = 4 << 20;
+/// An old block's own map takes as much as this many pieces, which matters in a log with a block for each piece.
+const PIECES_PER_BLOCK: usize = 8;
 
 #[derive(Default)]
 pub struct Twins {
@@ -56,7 +58,7 @@ impl Twins {
     /// Notes that `block` holds the bytes of `run`.
     pub fn note(&self, run: &ExtentRun, block: BlockId) {
         let known = &mut *self.known.lock();
-        if known.count > PIECES_MAX {
+        if known.count + known.pieces.len() * PIECES_PER_BLOCK > PIECES_MAX {
             *known = Known::default();
         }
         let (index, mut offset) = (known.blocks.len() as u32, 0);

@@ -4,7 +4,8 @@ use pactfs_client::Client;
 use pactfs_namespace::ReadView;
 use pactfs_types::Role;
 
-use crate::scripts::{SECOND, path, play, replace_coordinator, until};
+use crate::knobs::Knobs;
+use crate::scripts::{SECOND, path, play, play_adjusted, replace_coordinator, until};
 use crate::world::World;
 
 const BYTES: usize = 8 << 10;
@@ -28,11 +29,14 @@ async fn make_clones(world: &World, client: &Client) -> Vec<u8> {
     bytes
 }
 
+fn is_compacted(world: &World) -> bool {
+    let rows = world.decided_rows();
+    let view = ReadView::newest(&rows);
+    view.fragmented_files(None).next().is_none() && view.patched_files(None).next().is_none()
+}
+
 async fn await_rest(world: &World) {
-    let is_compacted =
-        |view: ReadView| view.fragmented_files(None).next().is_none() && view.patched_files(None).next().is_none();
-    until(world, || is_compacted(ReadView::newest(&world.decided_rows())) && world.check_blocks_at_rest().is_ok())
-        .await;
+    until(world, || is_compacted(world) && world.check_blocks_at_rest().is_ok()).await;
 }
 
 #[test]
@@ -80,6 +84,94 @@ fn each_keeps_its_own_bytes_through_writes_removals_and_failovers_meanwhile() {
         await_rest(&world).await;
         for (file, bytes) in files {
             assert!(client.read(&file).await.unwrap() == bytes, "{file}");
+        }
+    });
+}
+
+#[test]
+fn none_gives_up_its_own_blocks_for_one_whose_datanodes_are_down() {
+    let slow_rounds = |knobs: &mut Knobs| {
+        let blocks = &mut knobs.namenode.block_manager;
+        (blocks.compaction_gap, blocks.grace, knobs.namenode.layout.copies) = (10 * SECOND, 3600 * SECOND, 2);
+    };
+    play_adjusted(8, slow_rounds, |world| async move {
+        let (client, late) = (world.client(Role::User), path("/late"));
+        let bytes = make_clones(&world, &client).await;
+        let cloning = client.begin_now().await.unwrap();
+        cloning.copy(&path("/a"), &late, false).await.unwrap();
+        until(&world, || is_compacted(&world)).await;
+        let (id, twin) =
+            ReadView::newest(&world.decided_rows()).blocks(None).find(|(_, it)| it.live_references() > 0).unwrap();
+        cloning.commit().await.unwrap();
+
+        twin.holders().for_each(|holder| world.machine(holder).kill());
+        let could_be_read = client.read(&late).await.is_ok();
+        world.host.sleep(35 * SECOND).await;
+        assert_eq!(client.read(&late).await.is_ok(), could_be_read);
+        let references = ReadView::newest(&world.decided_rows()).block(id).unwrap().live_references();
+        assert_eq!(references, twin.live_references());
+
+        twin.holders().for_each(|holder| world.start(holder));
+        await_rest(&world).await;
+        assert!(client.read(&late).await.unwrap() == bytes);
+    });
+}
+
+#[test]
+fn each_keeps_its_own_bytes_through_patches_truncations_new_clones_and_old_readers() {
+    let patient = |knobs: &mut Knobs| (knobs.options.timeout, knobs.namenode.lease) = (60 * SECOND, 60 * SECOND);
+    play_adjusted(30, patient, |world| async move {
+        let (client, dice, paths) = (world.client(Role::User), &world.dice, CLONES.map(path));
+        let mut files = vec![make_clones(&world, &client).await; paths.len()];
+        let mut readers = Vec::new();
+        for _ in 0..24 {
+            world.host.sleep(dice.millis(1..=1200)).await;
+            let (nth, other) = (dice.below(paths.len()), dice.below(paths.len()));
+            let (file, size) = (&paths[nth], files[nth].len());
+            match dice.below(16) {
+                0 => replace_coordinator(&world),
+                1 => {
+                    let datanodes = Vec::from_iter(world.all(Role::Datanode));
+                    let datanode = datanodes[dice.below(datanodes.len())];
+                    datanode.kill();
+                    world.host.sleep(dice.millis(1..=3000)).await;
+                    world.start(datanode.name);
+                }
+                2..4 => readers.push((client.begin_now().await.unwrap(), files.clone())),
+                4..6 => {
+                    files[nth].resize(BYTES / 2 + dice.below(BYTES), 0);
+                    client.truncate(file, files[nth].len() as u64).await.unwrap();
+                }
+                6..10 if nth != other => {
+                    client.remove(&paths[other]).await.unwrap();
+                    client.copy(file, &paths[other], false).await.unwrap();
+                    files[other] = files[nth].clone();
+                }
+                _ => {
+                    let txn = client.begin().await.unwrap();
+                    for _ in 0..dice.pick(&[1, 8, 48]) {
+                        let (offset, length) = (dice.below(size - 64), 1 + dice.below(64));
+                        let piece = &mut files[nth][offset..offset + length];
+                        piece.fill_with(|| dice.roll() as u8);
+                        txn.write(file, offset as u64, piece.to_vec().into()).await.unwrap();
+                    }
+                    txn.commit().await.unwrap();
+                }
+            }
+            assert!(client.read(&paths[other]).await.unwrap() == files[other]);
+            if readers.len() > dice.below(6) {
+                let (reader, seen) = readers.remove(0);
+                for offset in (0..6).map(|_| dice.below(seen[nth].len() - 50)) {
+                    assert!(reader.read_range(file, offset as u64, 50).await.unwrap() == seen[nth][offset..][..50]);
+                }
+                assert!(reader.read(&paths[other]).await.unwrap() == seen[other]);
+                reader.abort().await.unwrap();
+            }
+        }
+        drop(readers);
+        await_rest(&world).await;
+        for (file, bytes) in paths.iter().zip(files) {
+            assert!(client.read(file).await.unwrap() == bytes, "{file}");
         }
     });
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use pactfs_client::{Client, TO_THE_END};
 use pactfs_host::Host;
 use pactfs_types::coordinator::Request;
@@ -24,7 +24,8 @@ pub async fn run(world: &World, host: &Host, connect: impl Fn() -> Client) {
     let workers = join_all((0..world.dice.within(1..=3)).map(|_| user.work(false)).chain(patcher));
     let rereaders = join_all((0..world.dice.pick(&[0, 0, 0, 2])).map(|_| user.keep_rereading()));
     let opener = join_all(world.knobs.has_open_files.then(|| super::open_files::run(world, host, &user.client)));
-    join4(workers, rereaders, opener, observer.observe()).await;
+    let cloner = join_all(world.knobs.has_tiny_clones.then(|| user.keep_cloning()));
+    join5(workers, rereaders, opener, cloner, observer.observe()).await;
     if world.dice.percent(80) {
         user.client.close().await;
     }
@@ -144,6 +145,31 @@ impl FileUser<'_> {
         let start = offset();
         let writes = (0..dice.pick(&[0, 1, 4, 4])).map(|number| write(start + 6 * number, 5));
         self.world.check_commit(txn, writes.collect()).await
+    }
+
+    async fn keep_cloning(&self) {
+        while !self.world.is_winding_down.load(Relaxed) {
+            if self.clone_tiny_pieces().await.is_ok() {
+                self.world.count("files cloned in tiny pieces");
+            }
+            self.host.sleep(self.world.dice.millis(500..=4000)).await;
+            self.sit_out_idle_spell().await;
+        }
+    }
+
+    /// Leaves a file in enough pieces to be compacted, with clones that share them.
+    async fn clone_tiny_pieces(&self) -> Result<()> {
+        let (dice, txn) = (&self.world.dice, Recorder::begin(&self.world.history, &self.client, None).await?);
+        let (file, stride) = (self.path(&FILES), dice.within(8..=40));
+        let write = |at, bytes| {
+            let data = ModelData((0..bytes).map(|_| dice.roll() as u8).collect());
+            ModelEdit::Write { file: file.clone(), at: WriteAt::Offset(at), data }
+        };
+        let ground = dice.percent(70).then(|| write(0, 40 * stride));
+        let writes = ground.into_iter().chain((0..40).map(|nth| write(nth * stride, dice.within(1..=7))));
+        let targets = (0..3).map(|_| self.path(&FILES)).filter(|to| *to != file);
+        let clones = targets.map(|to| ModelEdit::Clone { from: file.clone(), to });
+        self.world.check_commit(txn, writes.chain(clones).collect()).await
     }
 
     /// Keeps one file in its client's cache, while everybody changes it.
