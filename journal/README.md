@@ -181,6 +181,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [full-size](full-size.md) | Where does the night's time go on 500 storage nodes, with 0.7.0? |
 | [full-size-first-changes](full-size-first-changes.md) | And where does it go after streams, fewer calls and leases? |
 | [full-size-patches-and-routes](full-size-patches-and-routes.md) | What do 500 nodes wait for after patch rows, the new shuffle and routes? |
+| [full-size-slow-machines](full-size-slow-machines.md) | Where does the time go on 500 nodes, once slow machines are given less? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [proved-revocations](proved-revocations.md) | Whose word brings a revocation back after a rollback or a restore? |
 | [security](security.md) | What can a hostile peer do? |
