@@ -100,3 +100,14 @@ These have 64 MiB blocks, and data that does not compress. The order was after, 
 - **Jobs that allow no duplicates gained nothing from shunning slow workers, and may have lost.** In the second run 39 to 47 workers got no task, so the file was read on 453 machines and not 500. The last tasks had run from the start, on workers that had not been judged slow.
   Which machines are slow seems to change within a minute, as their hosts' other guests come and go. With one run of the old program we cannot tell a loss from that noise.
 - **An import waits more than it computes**: 6.8 s for 0.85 s of CPU, with two on each core. It makes some 270 reads of datanodes. We did not measure where it waits.
+
+## On one machine
+
+The troubled night on a quiet machine of 32 cores, alternately, with new seeds. After is `e55cfca0`.
+
+| | seconds | the machine's core-seconds | longest stall, s | analysts' p99, ms |
+|---|---|---|---|---|
+| before | 12.0, 9.5, 13.6, 12.0 | 358, 357, 354, 351 | 1.0 to 1.6 | 45 to 99 |
+| after | 11.8, 12.4, 9.2, 13.1 | 347, 356, 344, 357 | 0.9 to 1.1 | 72 to 82 |
+
+**It is no faster, and uses 1% less CPU.** Both programs stalled for longer than on the last such machine, where the stall was 0.3 s. We do not know why.

@@ -9,6 +9,7 @@ Filling [the datanodes through snapshots](snapshots-fill-the-disks-past-a-quota.
 
 **Mended.** All users share a quarter of the memory that the process may take, by its machine, its cgroups and its resource limits. A user's share may grow only to what is then left.
 That is the dynamic threshold of Choudhury and Hahne. It needs no eviction, and k users who take all that they can leave a part in k + 1 for the next. Closing the largest holder's connections would be fairer, but needs a list of them on the path of every frame.
+At first a resource limit counted whole. The test failed once the pool of buffers reserved 4 GiB of address space, so only what such a limit leaves now counts.
 The snapshots have [a record of their own](two-users-fill-the-disks.md).
 
 **Test.** `unfinished_frames_of_many_users_do_not_stop_a_node_with_little_memory`.

@@ -93,7 +93,8 @@ def test_a_copy_in_parts_is_no_more_open_than_its_source(ada: User, bucket: str,
     ada.s3.put_object(Bucket=bucket, Key="x", Body=bytes(9 * MIB))
     ada.pactfs(*closing.split(), f"/{bucket}/x")
     # From 8 MiB up, boto3 copies in parts.
-    ada.s3.copy({"Bucket": bucket, "Key": "x"}, bucket, "copy", ExtraArgs={"Metadata": {"a": "b"}, "MetadataDirective": "REPLACE"})
+    replacing = {"Metadata": {"a": "b"}, "MetadataDirective": "REPLACE"}
+    ada.s3.copy({"Bucket": bucket, "Key": "x"}, bucket, "copy", ExtraArgs=replacing)
     assert ada.s3.head_object(Bucket=bucket, Key="copy")["ETag"].endswith('-2"')
     assert json.loads(ada.pactfs("stat", f"/{bucket}/copy", "--json"))["mode"] == int(mode, 8)
 

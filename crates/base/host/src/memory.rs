@@ -12,13 +12,21 @@ pub fn memory_bytes() -> u64 {
     pages.into_iter().map(|factor| factor.max(0) as u64).product()
 }
 
-/// The least of the machine's memory, the limits of this process's cgroups as it first asked, and its present resource limits.
+/// The least of the machine's memory, the limits of this process's cgroups as it first asked, and what its resource limits leave now.
 pub fn memory_limit_bytes() -> u64 {
     static FIXED: LazyLock<u64> = LazyLock::new(|| {
         let own = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
         cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &own).unwrap_or(u64::MAX).min(memory_bytes())
     });
-    [Resource::Data, Resource::As].into_iter().filter_map(|it| getrlimit(it).current).fold(*FIXED, u64::min)
+    // These count address space, of which allocators reserve gigabytes that they may never use.
+    let left = |(resource, field)| Some(getrlimit(resource).current?.saturating_sub(mapped_bytes(field).unwrap_or(0)));
+    [(Resource::Data, "VmData:"), (Resource::As, "VmSize:")].into_iter().filter_map(left).fold(*FIXED, u64::min)
+}
+
+fn mapped_bytes(field: &str) -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib: u64 = status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
 }
 
 /// `own` is the text of `/proc/self/cgroup`. A cgroup is bound by the limits of those above it too.
