@@ -16,12 +16,15 @@ mod member_reads;
 mod memory;
 mod open_files;
 mod preemption;
+mod prefetching;
 pub(crate) mod repair;
 mod rollbacks;
 mod shuffles;
 mod sick;
 mod slow_datanodes;
 mod stream_sweep;
+mod tokens;
+mod troubled_night;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

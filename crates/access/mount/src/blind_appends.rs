@@ -4,6 +4,11 @@
 //! and if its thread goes on to open the file just to append, that read is [withdrawn](SizeUse). Any later question about the size
 //! counts as a read again.
 //!
+//! The kernel tells a descriptor's position without asking us, and after an append that gives the size away. So a blind descriptor has
+//! no position, as a pipe has none. Only a shell's `>>` is opened so, since what is given to a program as its output may as well be a pipe.
+//! A program that opens the file itself keeps its position, and has read the size. So does any append to a file that the transaction has
+//! made, where it can have no rival.
+//!
 //! One question does not count: the `fstat` by which the C library [chooses a buffer](crate::stdio), since that drops the size.
 
 use pactfs_types::op::{Op, Step};
@@ -12,7 +17,7 @@ use pactfs_types::open_files::SizeUse;
 use crate::fault::Result;
 use crate::nodes::Node;
 use crate::opener::Opening;
-use crate::processes::inspect;
+use crate::processes::{inspect, is_shell};
 use crate::state::State;
 use crate::stats::stat_op;
 use crate::stdio::is_choosing_a_buffer;
@@ -43,12 +48,16 @@ impl Tree {
         }
     }
 
+    pub fn appends_blindly(&self, node: &Node, opening: Opening) -> bool {
+        let only_appends = opening.appends && !opening.access.read;
+        self.is_transaction && only_appends && !self.written.has_made(node.inode) && is_shell(opening.thread)
+    }
+
     /// What goes before an open's stat.
     pub fn use_of_size_at_open(&self, node: &Node, opening: Opening) -> Step {
         let glimpsed_by = Some(opening.thread).filter(|&thread| node.state.lock().end_glimpse(thread));
-        let is_blind = self.is_transaction && opening.appends && !opening.access.read;
-        node.state.lock().is_size_unread |= is_blind;
-        Vec::from_iter(is_blind.then_some(Op::UseSizes(SizeUse::Unused { glimpsed_by })))
+        node.state.lock().is_size_unread |= opening.is_blind;
+        Vec::from_iter(opening.is_blind.then_some(Op::UseSizes(SizeUse::Unused { glimpsed_by })))
     }
 
     /// Call this before the kernel is told a size that a program has asked for. Returns false if the question does not count, and

@@ -26,9 +26,11 @@ impl Call {
     }
 }
 
+pub const QUICK_COPY_BYTES_MAX: usize = 64 << 10;
+
 /// A request begins on the thread that receives all others, which must not be kept for long.
 pub async fn yield_before_copying(bytes: usize) {
-    if bytes > 64 << 10 {
+    if bytes > QUICK_COPY_BYTES_MAX {
         tokio::task::yield_now().await;
     }
 }

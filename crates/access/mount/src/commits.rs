@@ -54,6 +54,7 @@ impl Tree {
             let Some(layer) = next()? else { break };
             if !node.state.lock().is_about_to_break_off() {
                 self.commit_layer(node, &layer).await?;
+                self.pin_for_followers(node).await;
             }
         }
         if node.state.lock().has_misled_readers() {

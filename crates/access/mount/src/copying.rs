@@ -123,15 +123,19 @@ impl Tree {
         if empties {
             self.losses.forget(node.inode);
         }
-        let state = &mut *node.state.lock();
-        state.note_committed(layer.size, txn, self.tick());
-        state.note_written(
-            layer.size,
-            layer.times.mtime_ns.filter(|_| self.is_transaction).unwrap_or(state.stat.mtime_ns),
-            false,
-        );
-        state.told_size = state.told_size.map(|told| told.max(offset + bytes));
-        (state.base, state.spill, state.open, state.sealed) = Default::default();
+        self.tell_followers_of_rewrite(node);
+        {
+            let state = &mut *node.state.lock();
+            state.note_committed(layer.size, txn, self.tick());
+            state.note_written(
+                layer.size,
+                layer.times.mtime_ns.filter(|_| self.is_transaction).unwrap_or(state.stat.mtime_ns),
+                false,
+            );
+            state.told_size = state.told_size.map(|told| told.max(offset + bytes));
+            (state.base, state.spill, state.open, state.sealed) = Default::default();
+        }
+        self.pin_for_followers(node).await;
         Ok(bytes)
     }
 }

@@ -6,6 +6,7 @@
 
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
+use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -23,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::attributes::NewMode;
-use crate::call::{Call, yield_before_copying};
+use crate::call::{Call, QUICK_COPY_BYTES_MAX, yield_before_copying};
 use crate::door::DOOR_HANDLE;
 use crate::kernel::{KernelEntry, KernelRequests, OPENED, Opened};
 use crate::locks::{Locking, WHOLE_FILE};
@@ -36,6 +37,9 @@ use crate::writing::Edit;
 const LINGER_TIME: Duration = Duration::from_micros(60);
 /// The same after a write, provided that the one before came within that time.
 const STREAM_LINGER_TIME: Duration = Duration::from_micros(500);
+/// Reads that the receiver copies itself only while no other request waits. A stream comes in such pieces, since the kernel
+/// reads 128 KiB ahead, or twice that after `POSIX_FADV_SEQUENTIAL`. To hand each to another thread slows it by a third.
+const LONE_READ_BYTES: RangeInclusive<usize> = QUICK_COPY_BYTES_MAX + 1..=256 << 10;
 
 /// Adaptive spinning. On a machine with no idle core the program cannot run while we spin, so its request never comes.
 #[derive(Default)]
@@ -201,9 +205,12 @@ impl Filesystem for Dispatch {
             return reply.error(Errno::EAGAIN);
         }
         let paging = file.as_ref().ok().map(|file| tree.begin_paging(&file.node));
+        let keeps_nobody_waiting = LONE_READ_BYTES.contains(&(size as usize)) && !self.has_request();
         self.serve(async move {
             let _paging = paging;
-            yield_before_copying(size as usize).await;
+            if !keeps_nobody_waiting {
+                yield_before_copying(size as usize).await;
+            }
             let read = async {
                 match file {
                     Err(_) if is_past(handle.0) => {

@@ -30,6 +30,10 @@ impl State {
         self.reader().is_some() && !self.has_writers()
     }
 
+    pub fn take_owed(&mut self) -> Option<Base> {
+        self.owed.take().filter(|_| self.is_only_read())
+    }
+
     /// Whether a writer must have another node.
     pub fn is_left_to_readers(&self, appends: bool) -> bool {
         (appends || self.shares_pages()) && self.is_only_read()
@@ -80,6 +84,20 @@ impl Tree {
     /// Call this when a layer with an edit in place has committed.
     pub fn tell_followers_of_rewrite(&self, node: &Node) {
         self.followers_of(node).iter().for_each(|follower| follower.state.lock().owes_a_move = true);
+    }
+
+    /// Call this after each commit, with its turn. No watch brings a follower past an edit in place, and its next read may come
+    /// after the file has gone.
+    pub async fn pin_for_followers(&self, node: &Node) {
+        for follower in self.followers_of(node) {
+            let reader = Some(follower.state.lock()).filter(|it| it.owes_a_move).and_then(|it| it.reader());
+            if let Some(reader) = reader
+                && let Ok(base) = self.pin(&reader).await
+            {
+                let state = &mut *follower.state.lock();
+                state.owed = Some(base).filter(|_| state.is_only_read());
+            }
+        }
     }
 
     /// Gives a node that is only read all that this mount has written to its file. `thread` is in no write.

@@ -150,7 +150,10 @@ impl Tree {
             }
             let turn = node.shared.turn.lock().await;
             let (reader, end) = Some(node.state.lock()).map(|it| (it.reader(), it.stat.size)).expect("it is there");
-            let newest = self.pin(reader.as_ref().unwrap_or(&file.grip)).await?;
+            let (newest, has_gone) = match self.pin(reader.as_ref().unwrap_or(&file.grip)).await {
+                Err(FuseError::STALE) => (node.state.lock().take_owed().ok_or(FuseError::STALE)?, true),
+                pinned => (pinned?, false),
+            };
             let has_changed = !node.state.lock().is_version_of(&newest.stat);
             let disturbed = if has_changed { node.owners_disturbed_by(&newest).await? } else { Vec::new() };
             if !disturbed.is_empty() {
@@ -187,6 +190,9 @@ impl Tree {
                 reloading: node.reloading.subscribe(),
                 held,
             });
+            if has_gone {
+                state.note_gone();
+            }
             drop(state);
             self.make_current(node);
             drop(turn);

@@ -17,6 +17,8 @@ const BURST_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Opening {
     pub access: OpenAccess,
     pub appends: bool,
+    /// Whether it appends [without reading the size](crate::blind_appends), and so may have no position.
+    pub is_blind: bool,
     /// Whether the answer to the kernel can name a [backing file](crate::shared_pages).
     pub may_pass_through: bool,
     pub thread: u32,
@@ -26,7 +28,7 @@ pub struct Opening {
 impl Opening {
     /// By no thread of a program's.
     pub fn of(access: OpenAccess, appends: bool) -> Self {
-        Self { access, appends, may_pass_through: false, thread: 0, process: None }
+        Self { access, appends, is_blind: false, may_pass_through: false, thread: 0, process: None }
     }
 
     /// How a transaction must guard a file that is opened so.

@@ -503,7 +503,7 @@ impl Tree {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
         if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
-            (state.base, state.spill) = (None, None);
+            (state.base, state.owed, state.spill) = (None, None, None);
         }
         if state.files.is_empty() && !state.is_dirty() {
             if state.has_layers() {

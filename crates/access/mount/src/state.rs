@@ -88,6 +88,8 @@ pub struct State {
     /// If so: the tick up to which it has this mount's edits, and whether one of those that it lacks is not an append.
     pub caught_up_at: u64,
     pub owes_a_move: bool,
+    /// The version that it then owes a move to, in case another client removes the file first.
+    pub owed: Option<Base>,
     /// Whether more was written while it last caught up.
     pub is_outrun: bool,
     /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
@@ -177,6 +179,7 @@ impl State {
             is_follower: false,
             caught_up_at: 0,
             owes_a_move: false,
+            owed: None,
             is_outrun: false,
             moves: 0,
             moved_at: 0,
@@ -264,6 +267,7 @@ impl State {
         (self.loss, self.doubt, self.setback, self.sealed, self.open) = Default::default();
         (self.sound_size, self.is_broken_off, self.shifting_to, self.is_being_resized) = (None, false, None, false);
         (self.moves, self.moved_at, self.changed_at) = (self.moves + 1, tick, tick);
+        self.owed = None;
         self.withdrawn.clear();
         self.lineage.clear();
     }

@@ -26,6 +26,10 @@ impl WrittenFiles {
         self.0.lock().made.insert(file);
     }
 
+    pub fn has_made(&self, file: InodeId) -> bool {
+        self.0.lock().made.contains(&file)
+    }
+
     /// Call this before the edit takes its time.
     pub fn note_edited(&self, file: InodeId) {
         let written = &mut *self.0.lock();

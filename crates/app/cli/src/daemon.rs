@@ -1,6 +1,7 @@
 //! Running as a daemon: the threads, logs, limits and ways to end that every node needs, whatever its role.
 
 use std::io::IsTerminal;
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -45,6 +46,14 @@ pub fn raise_open_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// Where the descriptors begin that are above all clients'. The kernel's table takes 8 bytes for each lower one.
+pub fn high_descriptors() -> RawFd {
+    const DESCRIPTORS_MAX: u64 = 1 << 16;
+    const SET_APART: u64 = 128;
+    let limit = getrlimit(Resource::Nofile).current.map_or(DESCRIPTORS_MAX, |limit| limit.min(DESCRIPTORS_MAX));
+    limit.saturating_sub(SET_APART) as RawFd
 }
 
 pub async fn told_to_stop() -> Result<()> {

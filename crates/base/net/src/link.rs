@@ -7,6 +7,9 @@
 //! For example, `nn1` is the coordinator of reign 4, and is paused while a call is in flight. The caller keeps waiting,
 //! and meanwhile asks all namenodes for a reign after 4. When `nn2` has been elected for reign 5 it answers, and the
 //! call is sent again, to `nn2`. Had `nn1` only been slow, its own answer would have come first.
+//!
+//! A namenode that has died is dialled seldom. Thousands of clients would otherwise flood its machine just when that has
+//! to tell the other namenodes of the death, by closing their connections.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -44,6 +47,10 @@ const OUTAGE_INQUIRY_GAP: Duration = Duration::from_secs(3);
 const STAND_BY_GAP: Duration = Duration::from_secs(15);
 /// Where the back-off begins: at up to 16 ms.
 const BACKOFF_START: u32 = 4;
+/// A namenode that seems dead is left alone for at least this long, in which the others can elect its successor.
+const REDIAL_GAP_MIN: Duration = Duration::from_millis(150);
+/// And for this much longer while another is the coordinator, and keeps no call waiting.
+const REDIAL_GAP_WHILE_SERVED: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LinkError {
@@ -239,7 +246,8 @@ impl CoordinatorLink {
                 }
             };
             let answer = channel.call_until(request, Bytes::new(), give_up).await.map(|(answer, _)| answer);
-            possibly_sent |= !matches!(answer, Err(CallError::Unreachable(_)));
+            let is_unreachable = matches!(answer, Err(CallError::Unreachable(_)));
+            possibly_sent |= !is_unreachable;
             let follows_refusal = std::mem::replace(&mut was_busy, matches!(answer, Ok(Err(Refusal::Busy(_)))));
             let why = match answer {
                 Ok(Ok(response)) => {
@@ -273,7 +281,9 @@ impl CoordinatorLink {
             trouble = Some(why);
             _searching = Some(self.search(lane));
             let may_resend = async {
-                host.sleep(backoff::pause(host, BACKOFF_START + failed)).await;
+                let pause =
+                    if is_unreachable { redial_gap(host) } else { backoff::pause(host, BACKOFF_START + failed) };
+                host.sleep(pause).await;
                 if lane == CallPriority::Ordinary {
                     self.0.budget.spend().await;
                 }
@@ -467,10 +477,23 @@ impl Link {
                 Err(error) => {
                     let trouble = format!("no coordinator was found (namenode {name} at {}: {error})", channel.addr());
                     self.known.lock().trouble = Some(trouble);
-                    self.host_of(lane).sleep(backoff::pause(&self.host, BACKOFF_START + failed)).await;
+                    let coordinator = self.known.lock().coordinator.as_ref().map(|route| route.name);
+                    let host = self.host_of(lane);
+                    if coordinator.is_none() || error == CallError::TimedOut {
+                        host.sleep(backoff::pause(host, BACKOFF_START + failed)).await;
+                    } else {
+                        host.sleep(redial_gap(host)).await;
+                        if coordinator != Some(name) {
+                            _ = host.timeout(REDIAL_GAP_WHILE_SERVED, self.stalled_calls.until_any()).await;
+                        }
+                    }
                     failed += 1;
                 }
             }
         }
     }
+}
+
+fn redial_gap(host: &Host) -> Duration {
+    REDIAL_GAP_MIN + backoff::pause(host, u32::MAX)
 }

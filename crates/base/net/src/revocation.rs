@@ -26,10 +26,10 @@ use crate::{Channel, Credentials, KnownNamenodes};
 pub const REVOCATIONS_HOLD_TIME: Duration = Duration::from_secs(12);
 /// A poll sends no keepalive probes, so this bounds how long a cut or a vanished machine goes unnoticed.
 const POLL_TIME_MAX: Duration = Duration::from_secs(14);
-/// For a namenode that does not answer.
-const RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), max: Duration::from_secs(2) };
+/// For a namenode that does not answer. The others have the same news, and every node of the cluster dials one that has died.
+const RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(500), max: Duration::from_secs(2) };
 /// The same while none has yet, since the node admits nobody until then.
-const FIRST_RETRY_GAP_MAX: Duration = Duration::from_millis(200);
+const FIRST_RETRY_BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), max: Duration::from_millis(200) };
 
 /// Clones share one list.
 #[derive(Clone, Default)]
@@ -124,7 +124,7 @@ impl RevocationList {
             return;
         }
         let namenode = Channel::<CoordinatorProtocol>::new(host, network, at.addr, Role::Namenode);
-        let (mut digest, mut gap) = (None, RETRY_BACKOFF.first);
+        let (mut digest, mut gap) = (None, Duration::ZERO);
         loop {
             let remembered = (network.identity().role == Role::Datanode).then(|| Box::new(self.remembered()));
             let request =
@@ -133,7 +133,7 @@ impl RevocationList {
             namenodes.note_poll(at.name, &answer);
             match answer {
                 Ok(Ok(Response::Revocations(list))) => {
-                    (digest, gap) = (Some(list.digest()), RETRY_BACKOFF.first);
+                    (digest, gap) = (Some(list.digest()), Duration::ZERO);
                     self.merge(list);
                 }
                 Ok(Ok(Response::Done | Response::Namenodes(_))) => {}
@@ -145,8 +145,8 @@ impl RevocationList {
                     // It may come back as a newer release, and then have proofs for the same list.
                     digest = None;
                     let is_known = self.0.known.read().is_some();
-                    host.sleep(if is_known { gap } else { gap.min(FIRST_RETRY_GAP_MAX) }).await;
-                    gap = RETRY_BACKOFF.after(gap);
+                    gap = if is_known { RETRY_BACKOFF } else { FIRST_RETRY_BACKOFF }.after(gap);
+                    host.sleep(gap).await;
                 }
             }
         }

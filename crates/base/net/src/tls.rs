@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::ToSocketAddrs;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,7 @@ pub struct TlsNetwork {
     runtime: Handle,
     visitors: Option<mpsc::Sender<Visitor>>,
     detects_cuts: bool,
+    descriptor_min: Option<RawFd>,
 }
 
 impl TlsNetwork {
@@ -75,6 +77,7 @@ impl TlsNetwork {
             runtime,
             visitors: None,
             detects_cuts: true,
+            descriptor_min: None,
         })
     }
 
@@ -82,6 +85,13 @@ impl TlsNetwork {
     /// those whose closing tells the peer that this process has died.
     pub fn outwaiting_cuts(self) -> Self {
         Self { detects_cuts: false, ..self }
+    }
+
+    /// A network whose accepted connections are the first to close if this process dies. Linux closes a dead process's
+    /// descriptors from the highest down, so they are moved to `descriptor_min` or above. Behind those of thousands of
+    /// clients they would close a tenth of a second later, into a link that those clients' redialling has filled.
+    pub fn closing_first(self, descriptor_min: RawFd) -> Self {
+        Self { descriptor_min: Some(descriptor_min), ..self }
     }
 
     /// Those who come for HTTP to any port that this network listens on from now on. Otherwise they are hung up on.
@@ -131,6 +141,7 @@ impl TlsNetwork {
             revoked,
             shares: Shares::default(),
             visitors: self.visitors.clone(),
+            descriptor_min: self.descriptor_min,
             ordinary,
             vital,
         })
@@ -260,6 +271,7 @@ struct PortAcceptor {
     revoked: Arc<Revoked>,
     shares: Shares,
     visitors: Option<mpsc::Sender<Visitor>>,
+    descriptor_min: Option<RawFd>,
     ordinary: ServingPool,
     vital: ServingPool,
 }
@@ -305,7 +317,10 @@ impl PortAcceptor {
             self.ordinary.clone()
         };
         // A socket belongs to the runtime that it was made in.
-        let socket = socket.into_std()?;
+        let mut socket = socket.into_std()?;
+        if let Some(Ok(moved)) = self.descriptor_min.map(|min| rustix::io::fcntl_dupfd_cloexec(&socket, min)) {
+            socket = moved.into();
+        }
         let greeting = lane.runtime.spawn(async move {
             let greeting = timeout(time_max, greet(TcpStream::from_std(socket)?, &self));
             match place.unless_turned_out(greeting).await.ok_or_else(crowded_out)??? {
@@ -498,6 +513,21 @@ mod tests {
             assert!(accepted.receiver.receive().await.unwrap().body == vec![1; 3 << 20]);
             drop(dialed);
             assert!(accepted.receiver.receive().await.is_none());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_is_to_close_first_gets_a_high_descriptor_if_there_is_one() {
+        let credentials = Authority::generate().unwrap().issue(&Identity::new(Role::Namenode, "nn1")).unwrap();
+        let network = || TlsNetwork::new(&credentials).unwrap();
+        let is_open = || std::fs::read_link("/proc/self/fd/1000").is_ok();
+        for descriptor_min in [RawFd::MAX, 1000] {
+            let mut listener = network().closing_first(descriptor_min).listen("127.0.0.1:0").unwrap();
+            let mut dialed = network().connect(&listener.addr()).await.unwrap();
+            let accepted = listener.accept().await;
+            assert_eq!(is_open(), descriptor_min == 1000);
+            drop(accepted);
+            assert!(dialed.receiver.receive().await.is_none());
         }
     }
 

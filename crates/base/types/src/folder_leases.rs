@@ -99,14 +99,14 @@ pub struct ListedEntry {
     pub may_execute: bool,
 }
 
-/// Opens files of one folder for reading, and locates all their bytes.
+/// Opens files in or below one folder for reading, and locates all their bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub as_user: Option<Delegation>,
     pub at: Option<String>,
     pub folder: FsPath,
-    /// A program has opened the first. The others are prefetched: only [public](is_public) files are given so, and the audit
-    /// log marks them.
+    /// Paths from `folder`. A program has opened the first. The others are prefetched: only [public](is_public) files are given
+    /// so, and the audit log marks them.
     pub names: Vec<String>,
     /// Any read ticket that the caller holds. With one, a member can answer: the tickets that it gives expire with this one.
     pub ticket: Option<Signed<ReadTicket>>,

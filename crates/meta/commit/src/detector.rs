@@ -12,7 +12,7 @@ use std::time::Duration;
 use pactfs_types::{NodeName, Position};
 
 use crate::context::MachineContext;
-use crate::jitter::Jitter;
+use crate::jitter::{Jitter, PeerJitter};
 use crate::message::{DiskReport, Fitness, PeerReport};
 use crate::packet_loss::Pauses;
 use crate::{Epoch, Message, Process};
@@ -34,6 +34,7 @@ struct PeerLink {
     /// What our last heartbeat said: whether we heard it, whether we led, and how many we doubted. A change is told at once.
     told: Option<(bool, bool, usize)>,
     pauses: Pauses,
+    jitter: PeerJitter,
     /// Until then, others may still need our word that it is silent.
     missed_until: Duration,
 }
@@ -103,14 +104,14 @@ impl Detector {
             (heard.at, heard.is_suspect) = (cx.now, false);
         }
         if let Message::Heartbeat { is_express: true, .. } = message {
-            self.jitter.note_heartbeat(peer.pauses.note_heartbeat(cx), cx);
+            self.jitter.note_heartbeat(&mut peer.jitter, peer.pauses.note_heartbeat(cx), cx);
         }
     }
 
     pub fn expire(&mut self, cx: &MachineContext) {
-        self.jitter.note_tick(cx);
-        let limit = self.jitter.silence_limit(cx);
+        self.jitter.note_tick(self.peers.values_mut().map(|peer| &mut peer.jitter), cx);
         for peer in self.peers.values_mut() {
+            let limit = self.jitter.silence_limit(&peer.jitter, cx);
             peer.pauses.tick(cx);
             peer.heard.iter_mut().for_each(|heard| heard.is_suspect = cx.since(heard.at) > limit);
         }

@@ -38,7 +38,7 @@ pub(crate) fn paths_to_fetch(folder: &FsPath, names: &[String]) -> Result<Vec<Fs
     if names.len() > FETCHED_FILES_MAX {
         return Err(Error::invalid(format!("at most {FETCHED_FILES_MAX} files are fetched together")));
     }
-    names.iter().map(|name| check_name(name).and_then(|()| folder.join(name))).collect()
+    names.iter().map(|name| name.split('/').try_for_each(check_name).and_then(|()| folder.join(name))).collect()
 }
 
 /// Opens and locates the first file, and those of the others that are public. Gives one result for each path.

@@ -11,8 +11,8 @@
 //! Between those either is right, as when others undo their change.
 //!
 //! A published job is judged more strictly. It must also be stale if anybody, the job included, has written a name or a file that
-//! a task found. It need be current only if the job has written nothing, none of its files has gained or lost a name, and no
-//! folder has a new time that a task looked at for its own sake.
+//! a task found, or if others have changed a listing and set it back. It need not be current if the job has written what a task
+//! asked about, if such a file has gained or lost a name, or if a folder has a new time that a task looked at for its own sake.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -29,6 +29,12 @@ enum Row {
     /// What a listing tells of a name.
     Kind(Inode, &'static str),
     Bytes(Inode),
+}
+
+impl Row {
+    fn or_its_name(self) -> Self {
+        if let Self::Kind(folder, name) = self { Self::Name(folder, name) } else { self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,6 +151,10 @@ struct Model {
     relinked: BTreeSet<Inode>,
     /// The folders at which a task's look has ended. It may have used their times, which change with any name in them.
     timed: BTreeSet<Inode>,
+    /// Whether the present action counts as reading, as a look, a refusal, a move and a link do.
+    is_asking: bool,
+    /// The names and bytes that such actions have come near, whatever they were shown.
+    asked: BTreeSet<Row>,
 }
 
 /// `order` is the order file. All tasks of the rounds that it has begun must have finished.
@@ -197,7 +207,9 @@ pub fn judge(record: &ReaderRecord, order: &str, is_published: bool) -> Result<S
 
 impl Model {
     fn replay(&mut self, is_job: bool, action: &TreeAction, answer: &TreeAnswer, mark: &str) -> Result<(), String> {
-        self.is_job_acting = is_job;
+        let only_writes =
+            *answer == TreeAnswer::Done && !matches!(action, TreeAction::Rename(..) | TreeAction::Link(..));
+        (self.is_job_acting, self.is_asking) = (is_job, is_job && !only_writes);
         if let TreeAction::Look(look) = action {
             let expected = self.look(look);
             return (expected == *answer).then_some(()).ok_or(format!("{look:?} gave {answer:?}, not {expected:?}"));
@@ -322,6 +334,7 @@ impl Model {
     }
 
     fn touch(&mut self, row: Row, how: fn(Value) -> Use) {
+        self.asked.extend(self.is_asking.then_some(row.or_its_name()));
         if let Some(uses) = self.uses.last_mut().filter(|_| self.is_job_acting) {
             uses.push((row, if self.uncommitted.contains(&row) { Use::Neared } else { how }(self.tree.get(row))));
         }
@@ -413,6 +426,10 @@ impl Model {
         for (depth, name) in path.iter().enumerate() {
             let Value::Folder(folder) = found else { return Some(TreeAnswer::Failed) };
             let row = Row::Name(folder, name);
+            self.asked.insert(row);
+            for pin in &self.pins {
+                self.asked.extend(if let Value::File(file) = pin.get(row) { Some(Row::Bytes(file)) } else { None });
+            }
             let source = self.source(row, round, &path[..depth])?;
             if let Value::File(file) = self.pins[round].get(row) {
                 let is_shown_as_now = matches!(source, Source::Pin(at) if at == round);
@@ -453,6 +470,7 @@ impl Model {
 
     fn show_listing(&mut self, folder: Inode, round: usize, path: &[&'static str]) -> Option<TreeAnswer> {
         let mut sources = BTreeMap::new();
+        self.asked.extend(NAMES.map(|name| Row::Name(folder, name)));
         for name in NAMES {
             let row = Row::Kind(folder, name);
             self.uses[round].insert(0, (row, Use::Neared(self.pins[round].get(row))));
@@ -505,10 +523,19 @@ impl Model {
         if let Some((row, _)) = uses().find(|it| found(it) && self.own.contains_key(&it.0)) {
             return Staleness::Stale(format!("the job has both read and written {row:?}"));
         }
-        let has_written = uses().any(|(_, what)| matches!(what, Use::Written(_)));
-        let is_relinked = uses().any(|(row, _)| matches!(row, Row::Bytes(file) if self.relinked.contains(file)));
-        let has_new_time =
-            uses().any(|it| matches!(it, (Row::Name(folder, _), Use::WrittenByOthers) if self.timed.contains(folder)));
+        let mut seen = BTreeSet::new();
+        for it @ (row, what) in uses() {
+            if found(it) || matches!(it, (Row::Kind(..), Use::Seen(_))) {
+                seen.insert(row);
+            } else if matches!(what, Use::WrittenByOthers) && seen.contains(row) {
+                return Staleness::Stale(format!("others have written {row:?} since a task saw it"));
+            }
+        }
+        let has_written = uses().any(|(row, what)| matches!(what, Use::Written(_)) && self.asked.contains(row));
+        let is_relinked = self.relinked.iter().any(|&file| self.asked.contains(&Row::Bytes(file)));
+        let has_new_time = uses().any(|it| {
+            matches!(it, (Row::Name(folder, _), Use::Written(_) | Use::WrittenByOthers) if self.timed.contains(folder))
+        });
         match self.staleness() {
             Staleness::Current if has_written || is_relinked || has_new_time => Staleness::Either,
             verdict => verdict,

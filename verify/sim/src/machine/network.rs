@@ -74,6 +74,7 @@ struct State {
     cuts: Vec<Weak<LinkCut>>,
     held_up: Vec<Packet>,
     pipes: Vec<Weak<Pipe>>,
+    refused_dials: usize,
 }
 
 struct Packet {
@@ -120,6 +121,12 @@ impl Fabric {
         let pipes: Vec<_> = self.state.lock().pipes.iter().filter_map(Weak::upgrade).collect();
         let theirs = pipes.iter().filter(|pipe| pipe.to == machine && self.executor.dice.percent(50));
         theirs.for_each(|pipe| pipe.close());
+    }
+
+    /// How many dials have found nobody listening.
+    #[cfg(test)]
+    pub fn refused_dials(&self) -> usize {
+        self.state.lock().refused_dials
     }
 
     /// Drops all that is on its way, which would otherwise keep itself alive.
@@ -181,7 +188,10 @@ impl Network for Endpoint {
             let listener = fabric.state.lock().listeners.get(&addr).filter(|it| !it.is_closed()).cloned();
             match listener {
                 Some(listener) => _ = listener.send(dial),
-                None => fabric.signal(to, dial.caller.process.name, move || drop(dial)),
+                None => {
+                    fabric.state.lock().refused_dials += 1;
+                    fabric.signal(to, dial.caller.process.name, move || drop(dial));
+                }
             }
         });
         Box::pin(async move { answered.await.map_err(|_| io::ErrorKind::ConnectionRefused.into()) })

@@ -12,7 +12,7 @@ use pactfs_types::op::{AttributeChange, Detail};
 use pactfs_types::{ErrorKind, Identity, Role};
 
 use crate::knobs::Knobs;
-use crate::machine::Process;
+use crate::machine::{LinkCut, Process};
 use crate::scripts::{SECOND, path, play_adjusted, replace_coordinator};
 use crate::world::World;
 
@@ -149,6 +149,51 @@ fn a_doubted_term_is_renewed_before_the_next_answer() {
         files.renew_leases_before_use();
         assert!(time_of(&world, files.stat(&path("/d/f"))).await > Duration::ZERO);
         assert_eq!(time_of(&world, files.stat(&path("/d/f"))).await, Duration::ZERO);
+    });
+}
+
+/// The later call finds the first one's renewal under way, and that fails first.
+#[test]
+fn each_call_rides_out_an_outage_for_its_own_timeout_and_no_longer() {
+    play_adjusted(2, calm, |world| async move {
+        let ((_process, files), timeout) = (holder(&world, Role::User).await, Options::default().timeout);
+        world.host.sleep(10 * SECOND).await;
+        let from = Vec::from_iter(world.all(Role::Namenode).map(|it| it.name));
+        let cut = world.fabric.sever(LinkCut { from, to: vec!["holder".parse().unwrap()], loses_frames: true });
+        let stat_after = async |delay| {
+            world.host.sleep(delay).await;
+            let (began, answer) = (world.host.now(), files.stat(&path("/d/f")).await);
+            (answer.map(drop).map_err(|error| error.kind), (world.host.now() - began).div_duration_f64(timeout))
+        };
+        let heal = async {
+            world.host.sleep(timeout * 3 / 2).await;
+            drop(cut);
+        };
+        let (first, early, late, ()) =
+            futures::join!(stat_after(Duration::ZERO), stat_after(timeout / 5), stat_after(timeout * 9 / 10), heal);
+        for (answer, timeouts) in [first, early] {
+            assert!(answer == Err(ErrorKind::Unavailable) && (1.0..1.2).contains(&timeouts), "{answer:?} {timeouts}");
+        }
+        assert_eq!(late.0, Ok(()));
+    });
+}
+
+/// The later one waits first for the earlier one's fetch, and then for a renewal.
+#[test]
+fn two_opens_of_one_file_each_give_up_on_an_outage_after_one_timeout() {
+    play_adjusted(2, calm, |world| async move {
+        let ((_process, files), timeout) = (holder(&world, Role::User).await, Options::default().timeout);
+        let from = Vec::from_iter(world.all(Role::Namenode).map(|it| it.name));
+        let _cut = world.fabric.sever(LinkCut { from, to: vec!["holder".parse().unwrap()], loses_frames: true });
+        let open_after = async |delay| {
+            world.host.sleep(delay).await;
+            let (began, answer) = (world.host.now(), files.open_cached(&path("/d/f")).await);
+            (answer.map(drop).map_err(|error| error.kind), (world.host.now() - began).div_duration_f64(timeout))
+        };
+        let (first, second) = futures::join!(open_after(Duration::ZERO), open_after(SECOND / 5));
+        for (answer, timeouts) in [first, second] {
+            assert!(answer == Err(ErrorKind::Unavailable) && (1.0..1.2).contains(&timeouts), "{answer:?} {timeouts}");
+        }
     });
 }
 

@@ -153,10 +153,8 @@ impl<'a> Reader<'a> {
     fn compare(self, what: &str, expected: Staleness, refusal: Option<&str>) -> ReaderVerdict {
         let count = match (expected, refusal) {
             (Staleness::Stale(why), None) => return Err(format!("{what} is allowed, though {why}")),
-            // There was no room for it, or the format in force cannot hold it.
-            (_, Some(why)) if why.contains("there is no record") || why.contains("from before format 8") => {
-                "refused for want of a record"
-            }
+            // There was no room for it.
+            (_, Some(why)) if why.contains("there is no record") => "refused for want of a record",
             (Staleness::Current, Some(why)) => return Err(format!("{what} is refused for nothing: {why}")),
             (Staleness::Stale(_), Some(_)) => "rightly refused",
             (Staleness::Current, None) => "rightly allowed",

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pactfs_types::op::Stat;
@@ -13,6 +14,9 @@ use crate::data::folder_view::opening::CachedFile;
 use crate::data::folder_view::view::FolderView;
 use crate::data::folders::holder::{CachedSnapshot, FolderCache};
 use crate::data::folders::small_files::Version;
+
+/// How long a read waits for the bytes around it. Those may lie on datanodes that are down, while its own do not.
+const REGION_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Files {
     /// A `Files` whose stats, listings and checks of rights come from the machine's cache where they can. Those are as fresh
@@ -50,7 +54,19 @@ impl Files {
         F: Future<Output = Result<Bytes>>,
     {
         let Backend::Autocommit(it) = &self.0 else { return fetch(range).await };
+        let fetch = |piece| self.read_around(of, piece, &fetch);
         it.login.plane.pieces.read(Version::of(of), range.start..range.end.min(of.size), fetch).await
+    }
+
+    /// As [`Self::read_shared`], but it keeps only the regions in which short reads have come close together.
+    pub async fn read_around<F>(&self, of: &Stat, range: Range<u64>, fetch: impl Fn(Range<u64>) -> F) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        let Backend::Autocommit(it) = &self.0 else { return fetch(range).await };
+        let (regions, host) = (&it.login.plane.regions, &it.login.cluster.host);
+        let patience = async { host.sleep(REGION_PATIENCE).await };
+        regions.read((Version::of(of), of.size), range, host.now(), patience, fetch).await
     }
 
     /// What has this name, and whether the user may read it, if the cache can tell. The inner error says that nothing has.

@@ -72,7 +72,8 @@ impl Crowds {
         // The reads of one stream overtake each other.
         let follows = *id == block.id && range.end >= read.start && range.start <= read.end + read.len() as u32;
         (*id, *read) = (block.id, if follows { read.start..read.end.max(range.end) } else { range.clone() });
-        AHEAD_BYTES_MAX.min((range.end - read.start).saturating_sub(PIECE_BYTES) * AHEAD_PER_READ)
+        let streamed = if follows { range.end - read.start } else { 0 };
+        AHEAD_BYTES_MAX.min(streamed.saturating_sub(PIECE_BYTES) * AHEAD_PER_READ)
     }
 
     pub fn note_answer(&self, block: &RoutedBlock, bytes: u32, sharing: Sharing, now: Instant) {
@@ -120,6 +121,6 @@ mod tests {
         crowds.note_refusal(&block, Instant::default());
         let ahead = |start, bytes| crowds.note_read(&block, &(start..start + bytes)) / MIB;
         assert_eq!([9, 3, 40, 20].map(|start| ahead(start * MIB, PIECE_BYTES)), [0; 4]);
-        assert_eq!([0, 1, 3, 2, 4, 5].map(|start| ahead(start * MIB, MIB)), [3, 7, 15, 11, 16, 16]);
+        assert_eq!([0, 1, 3, 2, 4, 5].map(|start| ahead(start * MIB, MIB)), [0, 7, 15, 11, 16, 16]);
     }
 }

@@ -13,6 +13,7 @@ use super::congestion::CongestionWindow;
 use super::crowds::Crowds;
 use super::folders::holder::FolderCache;
 use super::folders::pieces::Pieces;
+use super::folders::regions::Regions;
 use super::folders::small_files::SmallFiles;
 use super::gathering::StreamBudget;
 use super::maps::Layouts;
@@ -35,6 +36,7 @@ pub struct DataPlane {
     pub leased_folders: Arc<FolderCache>,
     pub small_files: SmallFiles,
     pub pieces: Pieces,
+    pub regions: Regions,
     pub runs: Runs,
     pub crowds: Crowds,
     pub side_reader: SideReader,
@@ -57,6 +59,7 @@ impl DataPlane {
             leased_folders: FolderCache::new(cluster.clone(), None),
             small_files: SmallFiles::new(options.small_files_bytes_max),
             pieces: Pieces::new(options.small_files_bytes_max.into()),
+            regions: Regions::default(),
             runs: Runs::default(),
             stranded: StrandedReads::default(),
             crowds: Crowds::default(),

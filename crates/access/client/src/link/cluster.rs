@@ -22,6 +22,8 @@ use crate::config::Options;
 const SILENT_NAMENODE_TIME: Duration = Duration::from_secs(1);
 /// How long it goes on asking while all of them are.
 const SILENT_CLUSTER_TIME: Duration = Duration::from_secs(20);
+/// A request for a cache covers hundreds of names, so it takes longer than a query, and costs the coordinator more to repeat.
+const FOLDERS_PATIENCE_FACTOR: u32 = 4;
 
 /// Shared by all of a client's users.
 pub struct ClusterLink {
@@ -70,7 +72,8 @@ impl ClusterLink {
             visit.note_answer();
             return answer;
         }
-        let hedging = self.host.sleep(visit.patience);
+        let work = if matches!(request, Request::Folders(_)) { FOLDERS_PATIENCE_FACTOR } else { 1 };
+        let hedging = self.host.sleep(visit.patience * work);
         let mut at_member = pin!(visit.call(request, std::future::pending()));
         let answer = match select(&mut at_member, hedging).await {
             Either::Left((answer, _)) => answer,

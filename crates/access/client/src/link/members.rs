@@ -45,6 +45,8 @@ struct Load {
     /// A moving average, or `None` if the last call failed.
     round_trip: Option<Duration>,
     stale_at: Instant,
+    /// Whether that was measured while it was the coordinator. A member's includes its declining during an election.
+    is_coordinators: bool,
     waiting: u32,
 }
 
@@ -89,7 +91,9 @@ impl Members {
         let round = names.iter().cycle().skip(self.host.random() as usize % names.len().max(1)).take(names.len());
         let (_, name) = round.filter_map(|&name| Some((cost(name)?, name))).min_by_key(|(cost, _)| *cost)?;
         // A hedge that the coordinator could not answer any sooner would only add to an overload.
-        let patience = MEMBER_TIME_ENOUGH.max(2 * load_of(coordinator).round_trip_at(now).unwrap_or_default());
+        let at_coordinator = Some(load_of(coordinator)).filter(|load| load.is_coordinators);
+        let patience =
+            MEMBER_TIME_ENOUGH.max(2 * at_coordinator.and_then(|it| it.round_trip_at(now)).unwrap_or_default());
         loads.entry(name).or_default().waiting += 1;
         let (is_to_coordinator, weight) = (name == coordinator, Some(DECLINING_HANDICAP));
         Some(Visit { members: self, name, is_to_coordinator, patience, began: now, weight })
@@ -122,7 +126,8 @@ impl Drop for Visit<'_> {
     fn drop(&mut self) {
         let (now, mut loads) = (self.members.host.now(), self.members.loads.lock());
         let load = loads.entry(self.name).or_default();
-        let earlier = load.round_trip.filter(|_| now < load.stale_at);
+        let was_coordinators = std::mem::replace(&mut load.is_coordinators, self.is_to_coordinator);
+        let earlier = load.round_trip.filter(|_| now < load.stale_at && was_coordinators == self.is_to_coordinator);
         let average = |latest| earlier.map_or(latest, |earlier| (earlier * 7 + latest) / 8);
         load.round_trip = self.weight.map(|weight| average((now - self.began) * weight));
         load.stale_at = now + if self.weight.is_some() { LATENCY_LIFE } else { FAILURE_LIFE };

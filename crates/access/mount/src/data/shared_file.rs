@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fuser::Errno;
+use futures::TryFutureExt;
 use pactfs_client::PinnedFile;
 use pactfs_types::op::Stat;
 use pactfs_types::{Error, ErrorKind, FsPath};
@@ -24,7 +25,7 @@ const THREADS_REMEMBERED_MAX: usize = 64;
 type Place = (Arc<SnapshotView>, Arc<str>, FsPath, bool);
 
 pub struct SharedFile {
-    size: u64,
+    stat: Stat,
     is_readable: bool,
     names: Mutex<Vec<Name>>,
     reading: Mutex<Reading>,
@@ -59,7 +60,7 @@ impl Name {
 
 impl SharedFile {
     pub fn new(stat: &Stat, is_readable: bool) -> Self {
-        Self { size: stat.size, is_readable, names: Mutex::default(), reading: Mutex::default() }
+        Self { stat: stat.clone(), is_readable, names: Mutex::default(), reading: Mutex::default() }
     }
 
     pub fn note_lookup(&self, view: &Arc<SnapshotView>, pin: Arc<str>, path: &FsPath, is_logged: bool, thread: u32) {
@@ -130,7 +131,9 @@ impl SharedFile {
             let _waits = Vec::from_iter(self.readers().iter().map(|(view, _)| view.wait()));
             let read = match fetched.await {
                 // It may have been fetched ahead long ago, during an outage that is over.
-                Err(_) => ReadSource::read(&*self, range.start..range.end.min(self.size)).await.map(|data| vec![data]),
+                Err(_) => {
+                    ReadSource::read(&*self, range.start..range.end.min(self.stat.size)).await.map(|data| vec![data])
+                }
                 read => read,
             };
             read.map_err(|error| {
@@ -147,7 +150,7 @@ impl SharedFile {
 
 impl ReadSource for SharedFile {
     fn size(&self) -> u64 {
-        self.size
+        self.stat.size
     }
 
     async fn read(&self, range: Range<u64>) -> pactfs_types::Result<Bytes> {
@@ -156,13 +159,16 @@ impl ReadSource for SharedFile {
         while let Some((view, file)) =
             self.readers().into_iter().find(|(_, file)| !tried.iter().any(|it| Arc::ptr_eq(it, file)))
         {
+            let fetch = |range| {
+                file.read(range)
+                    .map_ok(|mut parts| if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+            };
             let read = tokio::select! {
-                read = file.read(range.clone()) => read,
+                read = view.snapshot.files().read_around(&self.stat, range.clone(), fetch) => read,
                 () = view.ended() => continue,
             };
             match read {
-                Ok(mut parts) => {
-                    let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+                Ok(data) => {
                     // The kernel would take a short read for the end of the file.
                     let is_whole = data.len() as u64 == range.end.saturating_sub(range.start);
                     return is_whole.then_some(data).ok_or_else(|| Error::corrupt("a pinned file has become shorter"));

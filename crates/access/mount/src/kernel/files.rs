@@ -109,7 +109,8 @@ impl KernelRequests {
             let rights = Rights { execute: true, ..Rights::default() };
             self.answer(request, tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         }
-        let opening = Opening { may_pass_through: true, ..opening(request, flags) };
+        let opening = opening(request, flags);
+        let opening = Opening { may_pass_through: true, is_blind: tree.appends_blindly(&node, opening), ..opening };
         let retry = tree.threads.end_path(thread);
         let is_as_tail = flags.0 & (O_ACCMODE | O_NONBLOCK) == O_RDONLY | O_NONBLOCK;
         if is_as_tail && opening.process.is_some_and(|process| tree.alerts_follower(&node, process)) {
@@ -122,7 +123,7 @@ impl KernelRequests {
             tree.threads.note_opened(thread, file.handle);
         }
         tree.note_if_log(&file.node, flags);
-        Ok((file.handle, tree.backing_of(&file).await.map_or(Opened::As(OPENED), Opened::Through)))
+        Ok((file.handle, tree.backing_of(&file).await.map_or(Opened::As(opened_as(opening)), Opened::Through)))
     }
 
     async fn open_past(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> fault::Result<FileHandle> {
@@ -220,11 +221,11 @@ fn second_try(opening: Opening) -> Try {
 }
 
 fn opening(request: &Call, flags: OpenFlags) -> Opening {
-    let mode = flags.0 & O_ACCMODE;
+    let (mode, appends, thread) = (flags.0 & O_ACCMODE, flags.0 & O_APPEND != 0, request.thread);
     let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY };
-    Opening {
-        thread: request.thread,
-        process: process_of(request.thread),
-        ..Opening::of(access, flags.0 & O_APPEND != 0)
-    }
+    Opening { thread, process: process_of(thread), ..Opening::of(access, appends) }
+}
+
+fn opened_as(opening: Opening) -> FopenFlags {
+    if opening.is_blind { OPENED | FopenFlags::FOPEN_NONSEEKABLE } else { OPENED }
 }

@@ -3,6 +3,7 @@
 //! All of them keep to a timetable, and a wait is counted from when the work was due. So a stall shows in every
 //! request that it delayed, not only in the one that met it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -31,6 +32,8 @@ const ANALYSTS: usize = 600;
 const ANALYST_GAP: Duration = Duration::from_millis(1);
 const WRITE_GAP: Duration = Duration::from_millis(10);
 const WATCH_GAP: Duration = Duration::from_millis(20);
+/// The analysts' guard. Longer waits are listed by when they began, to show which fault caused them.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 const FOLDERS: usize = 40;
 const FILES_PER_FOLDER: usize = 25;
 const FILE_BYTES: usize = 16 << 10;
@@ -51,6 +54,8 @@ pub struct BackgroundLoad {
     write_waits: Latencies,
     commit_waits: Latencies,
     small_job_waits: Latencies,
+    /// The longest of the analysts' and of the writer's, by the tenth of a second in which they were due.
+    long_waits: Mutex<BTreeMap<u128, [Duration; 2]>>,
 }
 
 /// Names, and each file's size and time. Only its time shows whether a patched file has had all its patches.
@@ -101,6 +106,7 @@ impl BackgroundLoad {
             write_waits: Latencies::default(),
             commit_waits: Latencies::default(),
             small_job_waits: Latencies::default(),
+            long_waits: Mutex::default(),
         }))
     }
 
@@ -153,6 +159,7 @@ impl BackgroundLoad {
         };
         self.analyst_waits.record(due.elapsed());
         self.analyst_waits_by_kind[number as usize % 3].record(due.elapsed());
+        self.note_wait(0, ANALYST_GAP * number, due.elapsed());
         ensure!(right, "an analyst got a wrong answer about {path}");
         Ok(())
     }
@@ -165,7 +172,16 @@ impl BackgroundLoad {
         txn.commit().await?;
         self.commit_waits.record(committing.elapsed());
         self.write_waits.record(due.elapsed());
+        self.note_wait(1, WRITE_GAP * number, due.elapsed());
         Ok(())
+    }
+
+    fn note_wait(&self, column: usize, due_after: Duration, wait: Duration) {
+        if wait > LONG_WAIT {
+            let mut long_waits = self.long_waits.lock();
+            let longest = &mut long_waits.entry(due_after.as_millis() / 100).or_default()[column];
+            *longest = wait.max(*longest);
+        }
     }
 
     async fn run_small_job(self: Arc<Self>, number: u32, due: Instant) -> Result<()> {
@@ -194,7 +210,7 @@ impl BackgroundLoad {
 }
 
 impl RunningLoad {
-    pub async fn finish(self, report: BenchReport) -> Result<BenchReport> {
+    pub async fn finish(self, report: BenchReport, lists_waits: bool) -> Result<BenchReport> {
         let all = self.background_load;
         all.over.store(true, Ordering::Relaxed);
         self.timetables.join_all().await.into_iter().collect::<Result<()>>()?;
@@ -203,6 +219,10 @@ impl RunningLoad {
             ensure!(*first == all.listing_of(job).await?, "the output of {job} was seen before it was whole");
         }
         tokio::join!(all.writer.close(), all.watcher.close());
+        for (tenth, [looking, writing]) in all.long_waits.lock().iter().filter(|_| lists_waits) {
+            let (due, looking, writing) = (*tenth as f64 / 10.0, looking.as_millis(), writing.as_millis());
+            eprintln!("{due:6.1} s  longest wait over {LONG_WAIT:?}: analysts {looking} ms, the writer {writing} ms");
+        }
         let [stats, listings, reads] = &all.analyst_waits_by_kind;
         Ok(report
             .with("commit_p99_ms", all.commit_waits.p99_s() * 1e3)

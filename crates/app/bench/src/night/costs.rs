@@ -20,7 +20,7 @@ const STATUS_TIME_MAX: Duration = Duration::from_secs(10);
 const STATUS_TRIES: usize = 3;
 
 /// The parts of `coordinator_calls_per_task`.
-const COORDINATOR_CALLS: [(CallKind, &str); 8] = [
+const COORDINATOR_CALLS: [(CallKind, &str); 9] = [
     (CallKind::Scheduler, "ledger_calls_per_task"),
     (CallKind::Session, "session_calls_per_task"),
     (CallKind::Query, "query_calls_per_task"),
@@ -28,6 +28,7 @@ const COORDINATOR_CALLS: [(CallKind, &str); 8] = [
     (CallKind::Step, "step_calls_per_task"),
     (CallKind::Tickets, "ticket_calls_per_task"),
     (CallKind::Commit, "commit_calls_per_task"),
+    (CallKind::Lease, "lease_calls_per_task"),
     (CallKind::Other, "other_calls_per_task"),
 ];
 

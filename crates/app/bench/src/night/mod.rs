@@ -86,7 +86,7 @@ pub(crate) struct NightArgs {
     /// Meanwhile someone removes, or keeps listing, a tree of a million files
     #[arg(long, value_name = "ACTION", conflicts_with = "bare")]
     tree: Option<TreeAction>,
-    /// Writes every attempt's start, duration and outcome to this file, as JSON lines
+    /// Writes every attempt's start, duration and outcome to this file, as JSON lines, and prints when waits were long
     #[arg(long, value_name = "FILE", conflicts_with = "bare")]
     timeline: Option<PathBuf>,
     /// Submits the jobs at this second since 1970, so that faults on other machines can be timed by the clock
@@ -157,7 +157,7 @@ pub(crate) async fn run(
     if let Some(tree) = tree {
         report = tree.finish(report).await?;
     }
-    report = background_load.finish(report).await?;
+    report = background_load.finish(report, options.timeline.is_some()).await?;
     if options.await_reclaim {
         await_reclaim(&admin).await?;
         report = report.with("orphans_gone_s", (start.elapsed() - time).as_secs_f64());

@@ -453,7 +453,8 @@ impl NodeBase {
         // So that votes and heartbeats never queue behind clients.
         let peer_runtime = daemon::own_threads("replica", REPLICA_THREADS)?;
         let vital_runtime = daemon::own_threads("vital", VITAL_THREADS)?;
-        let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?);
+        let network = TlsNetwork::on_tokio(&self.config.credentials, peer_runtime.clone())?;
+        let network = Arc::new(network.closing_first(daemon::high_descriptors()));
         let next_port = split_addr(&self.listen_addr).map(|(host, port)| format!("{host}:{}", u32::from(port) + 1));
         let listener = listen(&*network, peer_listen.or(next_port.as_deref()).unwrap_or_default())?;
         let revocations = self.revocations.clone();

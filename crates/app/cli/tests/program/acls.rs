@@ -173,6 +173,43 @@ fn a_share_that_is_withdrawn_while_a_job_runs_does_not_open_its_output() {
     cluster.try_sh("pactfs --cluster bob.toml get -r /shared/out leaked").failed(1, "bob is refused");
 }
 
+/// The files keep the entries that they were made with, so the output's folder must bar the way to them.
+#[test]
+fn a_share_that_is_withdrawn_while_a_job_runs_opens_no_file_of_an_output_that_others_may_enter() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    for (user, group) in [("ada", "lab"), ("bob", "imaging"), ("eve", "sales")] {
+        cluster.add_user(user, group);
+    }
+    cluster.sh("echo a | pactfs put - /in");
+    for (name, output, before, withdrawal, use_of_it) in [
+        ("removed", "out", "", "-x d:g:imaging", "cat"),
+        ("narrowed", "out", "", "-m d:g:imaging:rX", "write --append"),
+        ("replaced", "out", "mkdir", "-x d:g:imaging", "cat"),
+        ("deeper", "new/out", "", "-x d:g:imaging", "cat"),
+        ("over-a-file", "out", "put -", "-m d:g:imaging:rX", "write --append"),
+        ("singled-out", "out", "", "-m d:u:bob:rX", "write --append"),
+        ("replaced-singled-out", "out", "mkdir", "-m d:u:bob:-", "cat"),
+    ] {
+        let output = format!("/{name}/{output}");
+        let before = if before.is_empty() {
+            String::new()
+        } else {
+            format!("echo | pactfs --cluster ada.toml {before} {output}")
+        };
+        cluster.sh(&format!(
+            r#"pactfs mkdir /{name}; pactfs chown ada:lab /{name}; pactfs setfacl -m d:g:imaging:rwX,d:u:eve:rwX,d:o::X /{name}
+            {before}
+            printf '%s\n' 'name = "{name}"' 'input = ["/in"]' 'output = "{output}"' 'replace = true' \
+                "map.command = 'until test -e $PWD/{name}; do sleep 0.1; done; echo x | pactfs write --append \$PACTFS_OUT/f'" > j.toml
+            pactfs --cluster ada.toml job submit j.toml; pactfs setfacl -R {withdrawal} /{name}; touch {name}
+            pactfs --cluster ada.toml job wait {name}; pactfs --cluster eve.toml cat {output}/f"#
+        ));
+        cluster
+            .try_sh(&format!("echo x | pactfs --cluster bob.toml {use_of_it} {output}/f"))
+            .failed(1, "bob is refused");
+    }
+}
+
 #[test]
 fn a_job_is_out_of_date_once_an_acl_of_its_input_has_changed_as_with_a_mode() {
     let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pactfs_client::{Client, Options};
 use pactfs_cluster::ClusterShape;
 use pactfs_types::coordinator::{Request, Response};
+use pactfs_types::figures::CallKind;
 
 use crate::support::{Cluster, small};
 
@@ -28,12 +29,15 @@ fn job_calls(cluster: &Cluster) -> [u64; 2] {
     });
     answers.into_iter().fold([0, 0], |[coordinator, members], answer| {
         let Ok(Response::Status(status)) = answer else { panic!("{answer:?}") };
+        // Or a failover during any job would have to wait out a term.
+        assert!(!status.job_calls.as_coordinator.contains_key(&CallKind::Lease), "a job has leased a folder");
         let sum = |counts: &std::collections::BTreeMap<_, u64>| counts.values().sum::<u64>();
         [coordinator + sum(&status.job_calls.as_coordinator), members + sum(&status.job_calls.as_member)]
     })
 }
 
 /// Runs jobs with these `stages`, and holds each task to so many calls to the coordinator and to the members.
+/// `{maps}` in them stands for the number of maps.
 fn assert_calls_per_task(stages: &str, budget: [f64; 2]) {
     let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, slots: Some(2), ..small() });
     let line = "x".repeat(63) + "\n";
@@ -42,7 +46,7 @@ fn assert_calls_per_task(stages: &str, budget: [f64; 2]) {
         cluster.put(&format!("/in-{tasks}"), line.repeat(1024 * tasks).as_bytes());
     }
     let calls_of = |run: usize, tasks: usize| {
-        let name = format!("job-{run}-{tasks}");
+        let (name, stages) = (format!("job-{run}-{tasks}"), stages.replace("{maps}", &tasks.to_string()));
         let spec = format!(
             "name = '{name}'\ninput = ['/in-{tasks}']\nsplit = '64KiB'\noutput = '/{name}'\nduplicates = false\n{stages}"
         );
@@ -67,6 +71,13 @@ fn assert_calls_per_task(stages: &str, budget: [f64; 2]) {
 #[test]
 fn a_map_that_changes_nothing_does_not_call_the_coordinator() {
     assert_calls_per_task("map.command = 'wc -l'\nreduce = { command = 'cat', tasks = 1 }", [0.0, 1.0]);
+}
+
+#[test]
+fn a_reduce_calls_the_coordinator_at_most_twice_and_no_member() {
+    // The one call to a member is its map's. Each map prints keys of its own, so that every reduce has a part to store.
+    let map = "map.command = 'cat > /dev/null; seq -f $PACTFS_TASK-%g 20'";
+    assert_calls_per_task(&format!("{map}\nreduce = {{ command = 'cat', tasks = {{maps}} }}"), [2.0, 1.0]);
 }
 
 #[test]

@@ -112,7 +112,8 @@ async fn what_a_users_tasks_print_cannot_use_up_the_reserve() {
     }
 
     std::fs::write(&go, "").unwrap();
-    let waited = cluster.try_sh("timeout 100 pactfs --cluster eve.toml job wait loud");
+    // The limit is only against a hang: 7,200 attempts take over a minute beside the rest of the suite.
+    let waited = cluster.try_sh("timeout 900 pactfs --cluster eve.toml job wait loud");
     assert!(waited.stderr.contains("8 of 8 map tasks failed"), "{:?}: {:.300}", waited.code, waited.stderr);
     let free_mib = cluster.sh("df --output=avail -m cluster/nn{1,2,3} | tail -3 | sort -n | tail -2 | head -1");
     assert!(free_mib.trim().parse::<u32>().unwrap() >= 4, "{free_mib} MiB are left");

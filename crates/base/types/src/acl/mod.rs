@@ -146,6 +146,28 @@ impl Acl {
         self.owner << 6 | self.mask.unwrap_or(self.group) << 3 | self.other
     }
 
+    /// All that it gives to those who have less in `newer`.
+    fn rights_of_losers(&self, newer: &Self) -> u16 {
+        let (mask, new_mask) = (self.mask.unwrap_or(0o7), newer.mask.unwrap_or(0o7));
+        let named = self.named.iter().map(|(whom, &old)| (old, newer.named.get(whom).copied().unwrap_or(0)));
+        let masked = named.chain([(self.group, newer.group)]).map(|(old, new)| (old & mask, new & new_mask));
+        masked
+            .chain([(self.other, newer.other)])
+            .filter(|(old, new)| old & !new != 0)
+            .fold(0, |all, (old, _)| all | old)
+    }
+
+    /// Those whom only `newer` names, and to whom it gives less than they may have here by another entry.
+    fn singled_out<'a>(&self, newer: &'a Self) -> impl Iterator<Item = &'a Named> {
+        let groups = self.named.iter().filter(|(whom, _)| matches!(whom, Named::Group(_)));
+        let by_groups = groups.fold(self.group, |all, (_, rights)| all | rights) & self.mask.unwrap_or(0o7);
+        newer.named.iter().filter(|(whom, _)| !self.named.contains_key(whom)).filter_map(move |(whom, rights)| {
+            // Whoever is in two groups keeps the rights of both.
+            let old = if matches!(whom, Named::User(_)) { by_groups | self.other } else { self.other };
+            (old & !(rights & newer.mask.unwrap_or(0o7)) != 0).then_some(whom)
+        })
+    }
+
     pub fn check(&self) -> Result<()> {
         let mut rights = [self.owner, self.group, self.other].into_iter().chain(self.mask);
         if self.named.len() > NAMED_MAX {
@@ -277,6 +299,35 @@ impl Acls {
     /// as a new file does, and its original's mode is the most that anybody gets.
     pub fn of_copy(&self, kind: Kind, mode: u16, original: &Self) -> (u16, Self) {
         original.is_none().then(|| self.bequest(kind, mode)).flatten().unwrap_or_else(|| (mode, original.clone()))
+    }
+
+    /// The mode and the ACLs for a folder that has these and `mode`, but whose contents have inherited the default ACL of `former`.
+    ///
+    /// Whoever has lost a right since still has it inside, and could get there by any other entry. So only the entries that give all
+    /// such rights anyway still let anybody in. A new entry that may take a right away keeps out only those whom it names.
+    pub fn barring_withdrawn(&self, mode: u16, former: &Self) -> (u16, Self) {
+        let Some(older) = former.default_acl() else { return (mode, self.clone()) };
+        let mut access = self.access(mode);
+        let newer = self.default_acl().unwrap_or(&access).clone();
+        let withdrawn = older.rights_of_losers(&newer);
+        if withdrawn != 0 {
+            let gives_all = |rights: u16| withdrawn & !(rights & newer.mask.unwrap_or(0o7)) == 0;
+            for (whom, rights) in &mut access.named {
+                *rights = if newer.named.get(whom).is_some_and(|&it| gives_all(it)) { *rights } else { 0 };
+            }
+            access.group = if gives_all(newer.group) { access.group } else { 0 };
+            // A file's mode may keep others out while its mask lets the former entries through.
+            access.other = 0;
+        }
+        for whom in older.singled_out(&newer) {
+            access.named.insert(whom.clone(), 0);
+            // Under an empty mask no entry counts.
+            if *access.mask.get_or_insert(access.group) == 0 {
+                access.other = 0;
+            }
+        }
+        let access = if access.named.len() > NAMED_MAX { access.within_limits() } else { access };
+        (mode & !0o777 | access.mode(), Self::new(Some(access), self.default_acl().cloned()))
     }
 
     /// About what they take in a row or a message.

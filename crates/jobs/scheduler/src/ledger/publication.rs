@@ -99,11 +99,12 @@ impl Ledger {
         self.transact(submitter, |txn| async move {
             let (id, output) = (job.id, &job.spec.output);
             let parent = output.parent().expect("never the root");
+            let look_above = || Op::StatFields { path: parent.clone(), follow: true, fields: Fields::Basic };
             let looks = [
                 read_note(id.work()),
                 stat(job.published()),
                 stat(id.cancelled()),
-                Op::StatFields { path: parent, follow: true, fields: Fields::Basic },
+                look_above(),
                 stat(id.out()),
                 stat(output.clone()),
             ];
@@ -119,16 +120,26 @@ impl Ledger {
             require_records(&self.client, job, maps).await?;
             let mut step = make_way(&job.spec, is_occupied)?;
             step.push(Op::Rename { from: id.out(), to: output.clone(), replace: false });
-            if let Some(old) = if is_occupied { occupant(&txn, &job.spec).await? } else { None } {
-                let (mode, acls) = as_folder(&old, &out);
-                let acl = Some(Box::new(AclChange::Both(acls)));
-                let change = AttributeChange { mode: Some(mode), group: Some(old.group), acl, ..Default::default() };
+            // The submitter could have forged it.
+            let then = decode_within(bytes_in(&record), USER_VALUES_MAX).unwrap_or_default();
+            let old = if is_occupied { occupant(&txn, &job.spec).await? } else { None };
+            // A folder that is made only now gets the newest default ACL, and may let in those who have less by it.
+            let above = match above {
+                None => {
+                    txn.run(Vec::from_iter(make_way(&job.spec, false)?.into_iter().chain([look_above()]))).await?.pop()
+                }
+                found => found,
+            };
+            let Some(Answer::Stat(above)) = above else { return Err(Error::unavailable("an answer is missing")) };
+            let inherited = inherit_anew(&out, &then, &above.acls);
+            let permissions = match &old {
+                Some(old) => Some(as_folder(old, inherited.as_ref().map_or(&out.acls, |(_, acls)| acls))),
+                None => inherited,
+            };
+            if let Some((mode, acls)) = permissions.map(|(mode, acls)| acls.barring_withdrawn(mode, &then)) {
+                let (acl, group) = (Some(Box::new(AclChange::Both(acls))), old.map(|old| old.group));
+                let change = AttributeChange { mode: Some(mode), group, acl, ..Default::default() };
                 step.push(Op::SetAttributes { path: output.clone(), change });
-            } else if let Some(Answer::Stat(above)) = above {
-                // The submitter could have forged it. If no folder is above, one is made now, with the newest default ACL.
-                let then = decode_within(bytes_in(&record), USER_VALUES_MAX).unwrap_or_default();
-                let change = inherit_anew(&out, &then, &above.acls);
-                step.extend(change.map(|change| Op::SetAttributes { path: output.clone(), change }));
             }
             if is_occupied && !job.spec.replaced_is_kept_for().is_zero() {
                 step.push(Op::KeepRemoved { folder: replaced::folder_for(job, self.host.wall_clock())? });
@@ -357,17 +368,17 @@ async fn occupant(files: &Files, spec: &Spec) -> Result<Option<Stat>> {
 }
 
 /// If the default ACL above the output has changed since `out` inherited `then`, those whom it no longer names must not get in.
-fn inherit_anew(out: &Stat, then: &Acls, above: &Acls) -> Option<AttributeChange> {
+fn inherit_anew(out: &Stat, then: &Acls, above: &Acls) -> Option<(u16, Acls)> {
     (above.default_acl() != then.default_acl()).then(|| {
         // Whomever a task has kept out stays out.
         let most = if out.acls == *then { out.mode } else { out.plain_mode() };
-        let (mode, acls) = above.bequest(Kind::Dir, most).unwrap_or((out.plain_mode(), Acls::NONE));
-        AttributeChange { mode: Some(mode), acl: Some(Box::new(AclChange::Both(acls))), ..Default::default() }
+        above.bequest(Kind::Dir, most).unwrap_or((out.plain_mode(), Acls::NONE))
     })
 }
 
-/// The mode and the ACLs that `out` takes from what it replaces. Whoever could read a file may enter the folder in its place.
-fn as_folder(old: &Stat, out: &Stat) -> (u16, Acls) {
+/// The mode and the ACLs that an output takes from what it replaces. Whoever could read a file may enter the folder in its place,
+/// which keeps the default ACL of `own`.
+fn as_folder(old: &Stat, own: &Acls) -> (u16, Acls) {
     if old.kind == Kind::Dir {
         return (old.mode, old.acls.clone());
     }
@@ -375,5 +386,5 @@ fn as_folder(old: &Stat, out: &Stat) -> (u16, Acls) {
     let mut access = old.acls.access(old.mode);
     access.named.values_mut().for_each(|rights| *rights = entering(*rights));
     let access = Acl { group: entering(access.group), ..access };
-    (entering(old.mode), Acls::new(Some(access), out.acls.default_acl().cloned()))
+    (entering(old.mode), Acls::new(Some(access), own.default_acl().cloned()))
 }

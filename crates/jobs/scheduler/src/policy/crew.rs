@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use pactfs_job_api::Stage;
 use pactfs_types::NodeName;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -16,11 +17,14 @@ use super::shares::ShareRank;
 
 /// Any job may have this many, so on a small cluster crews change nothing.
 pub(crate) const SIZE_GRANTED: usize = 32;
-/// A stage that will end this soon leaves other workers idle rather than recruit them. A recruit costs a session and some
-/// handshakes, which is a fraction of this.
-pub(crate) const WAIT_MAX: Duration = Duration::from_millis(250);
 /// Any holder sends this much in a moment.
 pub(crate) const LADEN_BYTES_MIN: u64 = 16 << 20;
+
+/// A stage that will end this soon leaves other workers idle rather than recruit them. A recruit for a map costs every reduce
+/// a call. One for a reduce costs only its own handshakes.
+pub(crate) fn wait_max(stage: Stage) -> Duration {
+    Duration::from_millis(if stage == Stage::Reduce { 40 } else { 250 })
+}
 
 #[derive(Default)]
 pub(crate) struct Crew {

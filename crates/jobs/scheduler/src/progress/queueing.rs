@@ -120,7 +120,7 @@ impl JobProgress {
         let JobPhase::Running(stage) = self.phase else { return false };
         // The tasks that have ended may be the short ones.
         let task_time = self.pace(stage).mean_time().unwrap_or_default().max(now - self.last_ending);
-        task_time.saturating_mul(self.waiting_count().div_ceil(at_once.max(1))) > crew::WAIT_MAX
+        task_time.saturating_mul(self.waiting_count().div_ceil(at_once.max(1))) > crew::wait_max(stage)
     }
 
     /// Call it after any change, so that the queue knows when it was filled.

@@ -92,6 +92,23 @@ fn the_scheduler_sends_large_routes_to_a_few_workers_and_the_others_fetch_them()
 }
 
 #[test]
+fn reduces_do_not_wait_in_waves_for_their_crew_while_other_workers_are_idle() {
+    const REDUCES: usize = 300;
+    let mut scenario = Scenario::large();
+    let stages = format!("duplicates = false\nmap.command = 'cat'\nreduce = {{ command = 'cat', tasks = {REDUCES} }}");
+    scenario.admit_stages(lost_runs::JOB, "ann", &stages);
+    scenario.plan(lost_runs::JOB, 100, &[]);
+    while scenario.actions.is_empty() {
+        for map in scenario.pass(TICK.as_millis() as u32, true) {
+            scenario.end(map, AttemptVerdict::Committed(lost_runs::held()));
+        }
+    }
+    scenario.seal();
+    let waves = Vec::from_iter(scenario.run_quick_tasks(3).iter().map(Vec::len));
+    assert_eq!(waves, [REDUCES, 0, 0]);
+}
+
+#[test]
 fn long_tasks_do_not_wait_for_a_crew() {
     let mut scenario = Scenario::large();
     scenario.submit_shuffling(0, 700);

@@ -168,7 +168,12 @@ impl PreparedRun {
         let (streams, needed) = ([stdin, nothing()?, nothing()?], self.home.tenancy.clone());
         let CommandEnd { exit, .. } =
             self.processes.supervisors.run(supervisor, launch, streams, needed, |_| has_started(), None).await?;
-        finish(&mount).await.map(|()| exit)
+        let finished = finish(&mount).await;
+        match exit {
+            // That is no more the script's fault than when it is itself killed for it.
+            Exit::Excess(Excess::FullDisk(why)) => Err(AttemptError::Interrupted(why)),
+            exit => finished.map(|()| exit),
+        }
     }
 
     /// A supervisor whose next command finds `scope` at the site path.

@@ -52,6 +52,23 @@ fn a_paused_or_cut_off_namenode_stalls_writes_for_a_third_of_a_second() {
 }
 
 #[test]
+fn one_namenodes_pause_gives_no_other_more_time() {
+    for paused in "bcX".chars() {
+        let mut world = cluster(1);
+        // Only then do heartbeats take their own connection too. Nobody loses any.
+        world.lossy = Some(("", 0.0));
+        world.work(1.0);
+        world.node(paused).is_paused = true;
+        world.run(0.3);
+        world.node(paused).is_paused = false;
+        world.work(0.2);
+        world.node('a').is_paused = true;
+        let stall = longest_stall(&mut world, 3);
+        assert!(stall < 0.35, "after a pause of {paused}, writes stalled for {stall} s");
+    }
+}
+
+#[test]
 fn nobody_is_evicted_for_delays_that_grow_as_under_overload() {
     for held_up in "abcX".chars() {
         let mut world = cluster(1);
@@ -65,6 +82,41 @@ fn nobody_is_evicted_for_delays_that_grow_as_under_overload() {
             world.work(4.0);
         }
         assert_eq!(world.highest_sealed, before, "{held_up} was held up");
+    }
+}
+
+#[test]
+fn nor_when_each_of_those_delays_strikes_another_process() {
+    for first in 0..4 {
+        let mut world = cluster(1);
+        let before = world.highest_sealed;
+        world.lossy = Some(("", 0.0));
+        let in_turn = "abcX".chars().cycle().skip(first);
+        for (seconds, held_up) in [0.1, 0.15, 0.2, 0.3, 0.4, 0.1, 0.4].into_iter().zip(in_turn) {
+            world.node(held_up).is_paused = true;
+            world.run(seconds);
+            world.node(held_up).is_paused = false;
+            world.work(4.0);
+            assert_eq!(world.highest_sealed, before, "{held_up} was held up for {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn after_two_pauses_everyone_has_more_time() {
+    for first in 0..4 {
+        let mut world = cluster(1);
+        world.lossy = Some(("", 0.0));
+        world.work(1.0);
+        let (mut before, in_turn) = (world.highest_sealed, "abcX".chars().cycle().skip(first));
+        for (seconds, held_up) in [0.3, 0.3, 0.45].into_iter().zip(in_turn) {
+            before = world.highest_sealed;
+            world.node(held_up).is_paused = true;
+            world.run(seconds);
+            world.node(held_up).is_paused = false;
+            world.work(3.0);
+        }
+        assert_eq!(world.highest_sealed, before, "the third was evicted, after a start with process {first}");
     }
 }
 

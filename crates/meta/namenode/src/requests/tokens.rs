@@ -21,7 +21,7 @@ use crate::rights::{may_not, rights_of};
 use crate::sessions::Session;
 use crate::tokens::{self, TokenRow};
 
-/// The most that one user may have, with those that have ended within [`ENDED_KEPT_MS`].
+/// The most rows that one user has. One that ended over [`ENDED_KEPT_MS`] ago gives way to a new one.
 const TOKENS_MAX: usize = 1000;
 const ENDED_KEPT_MS: u64 = 3600 * 1000;
 const LASTS_MS_MAX: u64 = 366 * 24 * 3600 * 1000;
@@ -128,15 +128,17 @@ impl Coordinator {
         scope: Scope,
         lasts_ms: u64,
     ) -> Result<TokenRow, Error> {
-        let (created_ms, mut rows) = (self.now_ms(), tokens::made_by(draft.view(), &maker.name));
-        for (id, row) in rows.extract_if(.., |(_, row)| row.expires_ms + ENDED_KEPT_MS < created_ms) {
-            tokens::remove(draft, id, &row);
-        }
+        let (created_ms, rows) = (self.now_ms(), tokens::made_by(draft.view(), &maker.name));
+        // A row goes only to make room, since by a clock that is far ahead all of them have ended.
         if rows.len() >= TOKENS_MAX {
-            return Err(Error::no_space(format!(
-                "{} has {TOKENS_MAX} S3 keys and links, the most allowed; revoke some, and wait for an hour",
-                maker.name
-            )));
+            let ended = rows.iter().filter(|(_, row)| row.expires_ms + ENDED_KEPT_MS < created_ms);
+            let Some((id, row)) = ended.min_by_key(|(_, row)| (!row.is_revoked, row.expires_ms)) else {
+                return Err(Error::no_space(format!(
+                    "{} has {TOKENS_MAX} S3 keys and links, the most allowed; revoke some, and wait for an hour",
+                    maker.name
+                )));
+            };
+            tokens::remove(draft, *id, row);
         }
         let generation = pactfs_block_manager::settled_generation(draft.view()).ok_or_else(Error::unknown_token)?;
         let mut row =

@@ -7,12 +7,12 @@ use pactfs_types::folder_leases::{List, Request, Response};
 use pactfs_types::op::{PAGE_MAX, Stat, Step, StepResult};
 use pactfs_types::{FsPath, InodeId, Result, wire};
 
-use crate::data::folders::flight::Flight;
+use crate::data::folders::flight::{Flight, FlightWait};
 use crate::data::folders::holder::{CacheState, FolderCache, UserKey};
 use crate::data::folders::names::{Miss, Names};
 use crate::data::plane::DataPlane;
 
-/// A larger folder is listed only when a program lists it.
+/// A larger folder is listed only when a program lists it, or keeps asking for names in it.
 const UNASKED_NAMES_MAX: u32 = 1024;
 /// A call may wait to become a holder, for a listing, and for two renewals, of which the first was started too early for it.
 const WAITS_MAX: usize = 6;
@@ -50,7 +50,16 @@ impl FolderView {
     }
 
     /// What `find` makes of the user's folders at one moment during this call, at which they are current.
-    pub(super) async fn look<T>(self: &Arc<Self>, find: impl Fn(&mut Names) -> Result<T, Miss>) -> Result<Option<T>> {
+    async fn look<T>(self: &Arc<Self>, find: impl Fn(&mut Names) -> Result<T, Miss>) -> Result<Option<T>> {
+        self.look_within(&mut FlightWait::new(&self.cache.cluster), find).await
+    }
+
+    /// As [`Self::look`], for a call whose one timeout covers other waits too.
+    pub(super) async fn look_within<T>(
+        self: &Arc<Self>,
+        wait: &mut FlightWait<'_>,
+        find: impl Fn(&mut Names) -> Result<T, Miss>,
+    ) -> Result<Option<T>> {
         let mut renewals = None;
         for _ in 0..WAITS_MAX {
             let flight = {
@@ -68,7 +77,7 @@ impl FolderView {
                     }
                 }
             };
-            if !flight.land().await? {
+            if !wait.await_landing(flight).await? {
                 break;
             }
         }
@@ -90,7 +99,7 @@ impl FolderView {
             return Some(listing.clone());
         }
         let Some(source) = source else { return Some(self.cache.renew(state)) };
-        let names_max = if is_listing { PAGE_MAX } else { UNASKED_NAMES_MAX };
+        let names_max = if is_listing || wish.is_missed_often() { PAGE_MAX } else { UNASKED_NAMES_MAX };
         let has_stats = is_held || !wish.was_busy;
         let request = List { as_user: self.delegation.clone(), source, path, names_max, has_stats, names_ahead };
         let listing = wish.listing.insert(Flight::start(host, self.clone().list(request))).clone();

@@ -9,6 +9,7 @@
 //! | `holder` | the machine's term: renewing it, and applying recalls |
 //! | `names` | the folders that are held, and what they say of a path |
 //! | `small_files`, `pieces` | the bytes that are held of small files and of larger ones, in bounded memory |
+//! | `regions` | fetching around the scattered reads of a larger file |
 //! | `credit`, `flight` | how much to fetch ahead; sharing one request among all who need it |
 
 mod credit;
@@ -16,4 +17,5 @@ pub(super) mod flight;
 pub mod holder;
 pub(super) mod names;
 pub mod pieces;
+pub mod regions;
 pub mod small_files;

@@ -18,6 +18,9 @@ const BACKOFF_MAX: usize = 32;
 const NAMES_PER_REQUEST: usize = 32;
 /// A folder takes about as much memory as so many names.
 const FOLDER_WEIGHT: usize = 4;
+/// These bound [`Names::around`]. The second is for each level.
+const LEVELS_CLIMBED_MAX: usize = 3;
+const FOLDERS_SEARCHED_MAX: usize = 512;
 
 #[derive(Default)]
 pub struct Names {
@@ -25,15 +28,20 @@ pub struct Names {
     wishes: BTreeMap<String, Wish>,
     /// The names in all of them, and a few more for each.
     weight: usize,
-    pub names_ahead: Credit<64, 2048>,
+    pub names_ahead: Credit<512, 2048>,
     pub bytes_ahead: Credit<{ 256 << 10 }, { 8 << 20 }>,
+    /// How many of those may lie in other folders. Only a file that came unasked earns this, when it is used.
+    pub bytes_afar: Credit<0, { 8 << 20 }>,
 }
 
 pub struct Folder {
     pub listed: ListedFolder,
     /// By their place among its entries.
     pub opened: BTreeMap<usize, Opened>,
-    pub fetching: Option<Flight>,
+    /// The fetches that are under way, by the place of each of their files.
+    pub arriving: BTreeMap<usize, Flight>,
+    /// Whether a program has had to wait for any of its files.
+    pub has_missed: bool,
     is_used: bool,
 }
 
@@ -42,6 +50,7 @@ pub struct Opened {
     pub handle: FsPath,
     /// When that was asked for, and so went into the audit log.
     pub at: Instant,
+    pub is_prefetched: bool,
     pub is_used: bool,
 }
 
@@ -71,6 +80,13 @@ enum Found<'a> {
     Nothing,
 }
 
+impl Wish {
+    /// Whether asking by name has cost about as much as listing a large folder would.
+    pub fn is_missed_often(&self) -> bool {
+        self.backoff == BACKOFF_MAX
+    }
+}
+
 impl Folder {
     pub fn place_of(&self, name: &str) -> Option<usize> {
         self.listed.entries.binary_search_by(|it| it.entry.name.as_str().cmp(name)).ok()
@@ -93,8 +109,8 @@ impl Names {
     /// Returns the lease of the folder that it replaces.
     pub fn add(&mut self, listed: ListedFolder) -> Option<LeaseId> {
         let path = listed.path.as_str().to_owned();
-        let (opened, fetching) = Default::default();
-        let (folder, replaced) = (Folder { listed, opened, fetching, is_used: false }, self.remove(&path));
+        let (opened, arriving, has_missed, is_used) = Default::default();
+        let (folder, replaced) = (Folder { listed, opened, arriving, has_missed, is_used }, self.remove(&path));
         self.weight += folder.weight();
         self.folders.insert(path, folder);
         replaced
@@ -124,14 +140,40 @@ impl Names {
         Some(folder)
     }
 
+    /// As [`Self::folder`], but it does not count as a use.
+    pub fn peek(&mut self, path: &str) -> Option<&mut Folder> {
+        self.folders.get_mut(path)
+    }
+
+    /// The folder at `path`, and then the others that are held, by how far one must climb to reach them and then by depth. It
+    /// climbs no further than a folder that is not held.
+    pub fn around(&self, path: &FsPath) -> impl Iterator<Item = &Folder> {
+        let ancestors = std::iter::successors(path.parent(), FsPath::parent)
+            .take(LEVELS_CLIMBED_MAX)
+            .take_while(|above| self.has(above));
+        let mut done = None::<FsPath>;
+        std::iter::once(path.clone()).chain(ancestors).flat_map(move |top| {
+            let is_new = |it: &&Folder| done.as_ref().is_none_or(|done| it.listed.path.below(done).is_none());
+            let below = self.below(&top).take(FOLDERS_SEARCHED_MAX).filter(is_new);
+            let mut folders = Vec::from_iter(self.folders.get(top.as_str()).into_iter().chain(below));
+            folders.sort_by_key(|folder| folder.listed.way.len());
+            done = Some(top);
+            folders
+        })
+    }
+
     pub fn has_below(&self, path: &FsPath) -> bool {
         self.first_below(path).is_some()
     }
 
     fn first_below(&self, path: &FsPath) -> Option<&Folder> {
+        self.below(path).next()
+    }
+
+    fn below(&self, path: &FsPath) -> impl Iterator<Item = &Folder> + use<'_> {
         let prefix = if path.is_root() { "/".to_owned() } else { format!("{}/", path.as_str()) };
-        let (below, folder) = self.folders.range::<str, _>((Excluded(prefix.as_str()), Unbounded)).next()?;
-        below.starts_with(&prefix).then_some(folder)
+        let after = self.folders.range::<str, _>((Excluded(prefix.as_str()), Unbounded));
+        after.take_while(move |(below, _)| below.starts_with(&prefix)).map(|(_, folder)| folder)
     }
 
     /// The folder at `path`, after the id of the one above, if it is held or one that is lies below it. Its times may be out

@@ -401,6 +401,15 @@ fn a_script_whose_scratch_disk_was_full_is_lost() {
     }
 }
 
+/// What copies its log works on that disk too, and is killed with it.
+#[test]
+fn an_atomic_script_is_lost_and_has_not_failed_if_its_workers_own_disk_is_full() {
+    let Some(rig) = rig_without_accounts() else { return };
+    let Some(_worker) = super::full_disks::worker_on(&rig, "mount -t tmpfs -o size=256m scratch disk") else { return };
+    let commands = "fallocate -l $(df -B1 --output=avail $TMPDIR | tail -1) $TMPDIR/ballast; sleep 1000";
+    check_ends(&rig, &submit(&rig, "--atomic --no-requeue", commands), &["JobState=NODE_FAIL", "full disk"]);
+}
+
 #[test]
 fn a_daemon_may_hold_the_stderr_of_an_atomic_script_that_looks_at_its_log() {
     let Some(rig) = rig(1) else { return };

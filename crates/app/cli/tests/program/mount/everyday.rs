@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use super::{Mounted, cluster, has_mounts_here};
+use super::{Mounted, cluster, has_mounts_here, said_on_two_mounts};
 use crate::support::{eventually, random_bytes};
 
 #[test]
@@ -360,4 +360,24 @@ fn a_write_past_a_quota_fails_with_edquot_and_removing_still_works() {
     cluster.sh("pactfs quota set --user admin --files 1");
     cluster.try_sh("LC_ALL=C mkdir mount/folder").failed(1, "Disk quota exceeded");
     cluster.sh("exec 3< mount/old; rm mount/old");
+}
+
+/// The reads are direct, so that they come one at a time, and of pending writes, so that they need not wait for a datanode.
+#[test]
+fn a_lone_readers_pieces_are_answered_by_the_thread_that_receives_them() {
+    let program = "
+        import glob
+        PIECE = 128 << 10
+        def read_and_written(path):
+            return [int(line.split()[1]) for line in open(path)][:2]
+        f, buffer = os.open('here/new', os.O_CREAT | os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, PIECE)
+        for _ in range(100):
+            data = os.urandom(PIECE)
+            os.pwrite(f, data, 0)
+            assert os.preadv(f, [buffer], 0) == PIECE and buffer[:] == data
+        threads = [attempt(read_and_written, path) for path in glob.glob(f'/proc/{HERE}/task/*/io')]
+        _, written_by_receiver = max(counts for counts in threads if isinstance(counts, list))
+        print(written_by_receiver // PIECE)";
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert!(said.trim().parse::<u32>().unwrap() >= 50, "it answered {said} of 100");
 }

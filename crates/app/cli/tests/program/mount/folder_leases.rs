@@ -119,10 +119,7 @@ fn a_workers_scripts_fetch_a_package_once_and_by_the_folder() {
     assert!(first <= 100 && next <= 10, "the first import made {first} requests, and the next {next}");
 }
 
-#[test]
-fn a_workers_scripts_fetch_a_large_file_once() {
-    let Some((cluster, site)) = one_worker() else { return };
-    let sum = cluster.sh("head -c 16M /dev/urandom > index; pactfs put index /index; cksum < index");
+fn sent_by_datanodes(cluster: &Cluster) -> u64 {
     let pass = cluster.json("dashboard")["pass"].as_str().unwrap().to_owned();
     let sent_by = |addr: &str| {
         let (mut stream, mut page) = (TcpStream::connect(addr).unwrap(), String::new());
@@ -131,12 +128,49 @@ fn a_workers_scripts_fetch_a_large_file_once() {
         let sent = page.lines().filter(|line| line.starts_with("pactfs_datanode_sent_bytes_total"));
         sent.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
     };
-    let sent = || cluster.ps().iter().filter(|it| it.role == Role::Datanode).map(|it| sent_by(&it.addr)).sum::<u64>();
+    cluster.ps().iter().filter(|it| it.role == Role::Datanode).map(|it| sent_by(&it.addr)).sum()
+}
+
+#[test]
+fn a_workers_scripts_fetch_a_large_file_once() {
+    let Some((cluster, site)) = one_worker() else { return };
+    let sum = cluster.sh("head -c 16M /dev/urandom > index; pactfs put index /index; cksum < index");
+    let sent = || sent_by_datanodes(&cluster);
     let (before, top) = (sent(), site.path().display());
     cluster.sh(&format!("pactfs slurm-commands bin; bin/sbatch -W -a 1-6 -D {top} -o sum%a --wrap 'cksum < index'"));
     // A slow datanode's reads are asked of another too.
     assert!((16..=48).contains(&((sent() - before) >> 20)), "{} bytes", sent() - before);
     assert_eq!(cluster.sh("pactfs cat /sum{1..6}"), sum.repeat(6));
+}
+
+#[test]
+fn reads_that_lie_close_together_bring_their_regions_and_a_lone_one_does_not() {
+    let Some((cluster, site)) = one_worker() else { return };
+    let top = site.path().display();
+    cluster.sh("pactfs slurm-commands bin; echo 1 | pactfs put - /list");
+    // Each of six regions is read twice, or each of twelve once.
+    for (name, pages, mebibytes) in [("close", "seq 64 128 1535", 6..=16), ("apart", "seq 64 256 3071", 0..=4)] {
+        let read = |file: &str| {
+            format!("for page in $({pages}); do dd if={file} bs=4k skip=$page count=1 status=none; done | cksum")
+        };
+        let spec = format!(
+            "name = '{name}'\ninput = ['/list']\noutput = '/{name}'\nduplicates = false\n[map]\ndata = true\ncommand = '{}'",
+            read("$PACTFS_DATA/library")
+        );
+        std::fs::write(cluster.scratch().join("job.toml"), spec).unwrap();
+        let as_task = format!("pactfs job run job.toml > /dev/null; pactfs cat /{name}/part-00000");
+        let as_script = format!(
+            "bin/sbatch -W -D {top} -o {name}.log --wrap '{}' > /dev/null; pactfs cat /{name}.log",
+            read("library")
+        );
+        for run in [as_task, as_script] {
+            let store = "head -c 12M /dev/urandom > library; pactfs put library /library";
+            let (sum, before) = (cluster.sh(&format!("{store}; {}", read("library"))), sent_by_datanodes(&cluster));
+            assert_eq!(cluster.sh(&run), sum);
+            let sent = sent_by_datanodes(&cluster) - before;
+            assert!(mebibytes.contains(&(sent >> 20)), "{sent} bytes for {run}");
+        }
+    }
 }
 
 #[test]

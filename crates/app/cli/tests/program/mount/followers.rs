@@ -115,3 +115,31 @@ fn one_that_has_outlasted_its_mounts_writers_keeps_its_version_from_later_ones()
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "b'0'\n");
 }
+
+/// The reader has pages of its own, and would fetch the new version only at its next read.
+#[test]
+fn a_logs_reader_sees_its_own_mounts_rewrite_though_another_client_has_since_removed_the_file() {
+    let program = r#"
+        appender, reader = os.open("here/f", os.O_WRONLY | os.O_APPEND), os.open("here/f", os.O_RDONLY)
+        os.write(appender, b"123"), print(os.pread(reader, 9, 0).decode())
+        writer = os.open("here/f", os.O_WRONLY)
+        os.pwrite(writer, b"ab", 0), os.fsync(writer), os.write(appender, b"4"), os.fsync(appender)
+        os.unlink("there/f")
+        print(os.pread(reader, 9, 0).decode(), os.fstat(reader).st_nlink)"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0123\nab234 0\n");
+}
+
+#[test]
+fn so_it_does_a_copy_that_shares_blocks() {
+    let program = r#"
+        sh("printf new > here/g")
+        appender, reader = os.open("here/f", os.O_WRONLY | os.O_APPEND), os.open("here/f", os.O_RDONLY)
+        os.write(appender, b"123"), print(os.pread(reader, 9, 0).decode())
+        for flags in (0, os.O_TRUNC):
+            writer = os.open("here/f", os.O_WRONLY | flags)
+            os.copy_file_range(os.open("here/g", os.O_RDONLY), writer, 3), os.close(writer)
+            print(os.pread(reader, 9, 0).decode())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0123\nnew3\nnew\n");
+}

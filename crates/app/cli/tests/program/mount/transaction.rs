@@ -160,9 +160,11 @@ fn appends_conflict_only_if_the_program_has_read_the_file_or_asked_its_size() {
         ("echo 1 >> log", false),
         ("echo -n 1 >> log; /bin/echo >> log", false),
         ("exec 3>> log; echo -n 1 >> log; echo >&3", false),
-        (&format!("python3 -Ic \"{open}; os.write(log, b'1' + bytes([10]))\""), false),
-        (&format!("python3 -Ic \"{open}; os.fstat(log); os.write(log, b'1')\""), true),
-        (&format!("python3 -Ic \"{open}; os.write(log, b'1'); os.lseek(log, 0, 2)\""), true),
+        (&format!("python3 -Ic \"{open}; os.write(log, b'1'); assert os.lseek(log, 0, 1) == 3\""), true),
+        (
+            "python3 -Ic 'import os; os.write(3, b\"1\"); os.lseek(3, 0, 1)' 3>> log 2>&1 | grep 'Illegal seek'; echo >> log",
+            false,
+        ),
         ("test -s log; echo 1 >> log", true),
         ("{ test -s /dev/stdout || echo header; echo 1; } >> log", true),
         ("python3 -Ic 'import os; print(os.fstat(1).st_size)' >> log", true),
@@ -179,6 +181,19 @@ fn appends_conflict_only_if_the_program_has_read_the_file_or_asked_its_size() {
             ran.failed(1, "conflict on /log");
         }
     }
+}
+
+#[test]
+fn an_append_to_a_file_that_the_transaction_has_made_has_a_position_and_no_rival() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    let work = "cd $PACTFS_MOUNT; for n in 1 2; do python3 -Ic 'import os; os.write(1, b\"at \"); print(os.lseek(1, 0, 1))' >> $1; done";
+    std::fs::write(cluster.scratch().join("script"), format!("{work}; cd /; eval \"$2\"")).unwrap();
+    assert_eq!(cluster.sh("pactfs run --mount -- bash -e $PWD/script alone; pactfs cat /alone"), "at 3\nat 8\n");
+    let rival = "echo rival | PACTFS_TXN= pactfs write --append /raced";
+    cluster
+        .try_sh(&format!("pactfs run --mount -- bash -e $PWD/script raced '{rival}'"))
+        .failed(1, "conflict on /raced");
+    assert_eq!(cluster.sh("pactfs cat /raced"), "rival\n");
 }
 
 /// Nothing that is made in its own folders waits for an answer, so the namenodes can be stopped meanwhile.
