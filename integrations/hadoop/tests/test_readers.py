@@ -1,9 +1,11 @@
 """Tables in a catalog, and files that have been replaced since they were listed."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from mounted_cluster import eventually
 
 one_catalog = pytest.mark.parametrize("catalog", ["in-memory"])
 MANAGING = "spark.sql.hive.manageFilesourcePartitions"
@@ -122,14 +124,69 @@ def test_a_write_succeeds_though_a_cached_join_of_its_table_has_a_replaced_file(
 
 
 @one_catalog
-@pytest.mark.xfail(reason="spark-scans-disagree-about-an-insert; timing decides whether it shows", strict=False)
-def test_all_scans_of_a_query_see_the_same_inserts(spark):
+@pytest.mark.parametrize("is_adaptive", ["true", "false"])
+def test_an_insert_between_two_scans_of_a_query_shows_in_neither(spark, tmp_path, is_adaptive):
+    def held(count):
+        (tmp_path / "held").touch()
+        subprocess.call(["sh", "-c", f"until [ -e {tmp_path}/free ]; do sleep 0.05; done"])
+        return count
+
+    spark.conf.set("spark.sql.adaptive.enabled", is_adaptive)
+    spark.udf.register("held", held, "long")
     rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
-    query = " union all ".join(f"select count(*) as id from calls where day > -{n}" for n in range(12))
-    other = spark.newSession()
     with ThreadPoolExecutor() as pool:
-        for _ in range(12):
-            writer = pool.submit(other.sql, "insert into calls values (2, 1)")
-            counts = ids(spark, query)
+        counts = pool.submit(ids, spark, "select (select held(count(*)) from calls) as id from calls")
+        try:
+            eventually(lambda: (tmp_path / "held").exists() or counts.done())
+            spark.sql("insert into calls values (2, 1), (3, 2)")
+        finally:
+            (tmp_path / "free").touch()
+    assert counts.result() == [1] and ids(spark) == [1, 2, 3]
+
+
+@one_catalog
+@pytest.mark.parametrize("source", ["calls", "parquet.`{}`", "a_view"])
+def test_all_scans_of_a_query_see_the_same_inserts(spark, table, source):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"], path=f"file://{table}")
+    spark.sql(f"create view a_view as select * from parquet.`{table}`")
+    scans = [f"select count(*) as id from {source.format(table)} where day > -{n}" for n in range(6)]
+    query = f"with first as ({scans[0]}) " + " union all ".join([*scans[1:4], f"select ({scans[4]})", "select * from first"])
+    with ThreadPoolExecutor() as pool:
+        for _ in range(6):
+            writer = pool.submit(spark.sql, "insert into calls values (2, 1)")
+            while not writer.done():
+                assert len(set(ids(spark, query))) == 1
             writer.result()
-            assert len(set(counts)) == 1
+    assert ids(spark, query) == [7] * 5
+
+
+@one_catalog
+def test_so_do_those_of_a_cached_query(spark, table):
+    """After a write, Spark lists again only the first scan of its folder that it finds in each cached query."""
+    rows_of(spark, "(1, 1)").write.parquet(f"file://{table}")
+    spark.sql(f"cache table twice as select id from parquet.`{table}` union all select -id from parquet.`{table}`")
+    rows_of(spark, "(2, 1)").write.parquet(f"file://{table}", "append")
+    assert ids(spark, "select id from twice") == [-2, -1, 1, 2]
+
+
+@one_catalog
+def test_two_dataframes_of_one_folder_keep_their_own_files(spark, table):
+    rows_of(spark, "(1, 1)").write.parquet(f"file://{table}")
+    old = spark.read.parquet(f"file://{table}")
+    old.createTempView("old")
+    rows_of(spark, "(2, 1)").write.parquet(f"file://{table}", "append")
+    new = spark.read.parquet(f"file://{table}")
+    new.createTempView("new")
+    added = new.exceptAll(old)
+    assert added.collect() == [(2, 1)] and added.join(added, "id").count() == 1
+    assert sorted(new.groupBy().count().union(old.groupBy().count()).collect()) == [(1,), (2,)]
+    for newer in "new", f"parquet.`{table}`":
+        assert ids(spark, f"select id from {newer} except select id from old") == [2]
+
+
+def test_repair_table_is_refused_and_leaves_the_table_usable(spark):
+    rows_of(spark, "(1, 1)").write.saveAsTable("calls", partitionBy=["day"])
+    for statement in "repair table calls", "alter table calls recover partitions":
+        with pytest.raises(Exception, match="REFRESH TABLE"):
+            spark.sql(statement)
+    assert ids(spark) == [1]

@@ -135,6 +135,52 @@ def test_appended_files_get_their_tables_group_and_copies(spark, cluster, table)
 
 
 @one_catalog
+@pytest.mark.parametrize("mode", ["append", "overwrite"])
+def test_the_rows_that_are_staged_for_a_closed_table_are_closed_too(spark, cluster, table, tmp_path, mode):
+    key = tmp_path / "bob.toml"
+    cluster.run("pactfs", "user", "add", f"bob-{table.name[:8]}", "--out", key)
+    cluster.run("pactfs", "mkdir", "-p", f"/{table.name}/calls")
+    cluster.run("pactfs", "chmod", "750", f"/{table.name}/calls")
+    wait = ["sh", "-c", f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"]
+    spark.udf.register("held", lambda id: id and id + subprocess.call(wait), "long")
+    rows = spark.range(0, 2, 1, 2).selectExpr("held(id)")
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(rows.write.csv, f"file://{table}/calls", mode)
+        try:
+            staged = eventually(lambda: job.done() or list(table.glob(".spark-staging-*/*/*.csv")))
+            path = f"/{staged[0].relative_to(cluster.files)}"
+            assert "refused" in cluster.run("pactfs", "--cluster", key, "cat", path, code=1)
+        finally:
+            (tmp_path / "go").touch()
+    job.result()
+    assert spark.read.csv(f"file://{table}/calls").count() == 2
+
+
+@one_catalog
+def test_hadoops_umask_closes_all_that_a_write_makes(spark, cluster, table):
+    spark.conf.set("fs.permissions.umask-mode", "027")
+    for first, mode in enumerate(["errorifexists", "append", "overwrite", "append"]):
+        spark.sql(f"select id, id as day, 0 as hour from range({first}, {first + 2})").write.parquet(
+            f"file://{table}", mode, ["day", "hour"]
+        )
+        made = [table, *table.glob("day=*"), *table.glob("day=*/*"), *table.glob("day=*/*/*")]
+        assert {(it.is_dir(), it.stat().st_mode & 0o777) for it in made} == {(True, 0o750), (False, 0o640)}
+    assert sorted(row.id for row in spark.read.parquet(f"file://{table}").collect()) == [2, 3, 3, 4]
+
+
+@one_catalog
+def test_a_tables_default_acl_shares_what_is_appended(spark, cluster, table, tmp_path):
+    bob, key = f"bob-{table.name[:8]}", tmp_path / "bob.toml"
+    cluster.run("pactfs", "user", "add", bob, "--out", key)
+    cluster.run("pactfs", "mkdir", f"/{table.name}")
+    cluster.run("pactfs", "setfacl", "-m", f"u:{bob}:rX,o::-,d:u:{bob}:rX,d:o::-", f"/{table.name}")
+    spark.sql("select 7 as id, 1 as day").write.partitionBy("day").csv(f"file://{table}", "append")
+    [file] = table.glob("day=1/*")
+    assert file.stat().st_mode & 0o7 == 0
+    assert cluster.run("pactfs", "--cluster", key, "cat", f"/{file.relative_to(cluster.files)}") == "7\n"
+
+
+@one_catalog
 def test_a_mount_that_remembers_listings_shows_its_drivers_commits(spark, cluster, table):
     with cluster.another_mount() as files:
         for count in range(1, 6):

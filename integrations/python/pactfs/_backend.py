@@ -9,7 +9,6 @@ import glob
 import os
 import posixpath
 import re
-import shutil
 import uuid
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from pathlib import PurePosixPath
@@ -23,7 +22,7 @@ from fsspec.transaction import Transaction
 from fsspec.utils import isfilelike, stringify_path, tokenize
 
 from . import _io, _layers, _parquet, _wrappers, errors
-from ._copying import Local, check_may_name_file, check_removable, named, places, stopping_at
+from ._copying import Local, check_may_name_file, check_removable, make_draft, named, places, stopping_at
 from ._files import Files
 from ._records import Stat
 
@@ -292,7 +291,11 @@ class Backend(AbstractFileSystem):
         check_may_name_file(path2)
         source = self._files._resolve(info["name"])[0] if info["islink"] and info["type"] == "file" else info["name"]
         target = self._strip_protocol(path2)
-        self._files_to_change._to_change().copy(source, target, info["type"] != "file", self._parent(target))
+        files = self._files_to_change._to_change()
+        if info["type"] == "file" and self.isfile(target):
+            files.copy_over(source, target)
+        else:
+            files.copy(source, target, info["type"] != "file", self._parent(target))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
@@ -387,11 +390,7 @@ class Backend(AbstractFileSystem):
         draft = os.path.join(os.path.dirname(target), f".pactfs-{uuid.uuid4().hex}")
         os.makedirs(os.path.dirname(target), exist_ok=True)
         try:
-            with open(draft, "xb"):
-                if os.path.exists(target):
-                    # A rename would replace a file that the user may not write.
-                    open(target, "ab").close()
-                    shutil.copymode(target, draft)
+            make_draft(draft, target)
             super().get_file(rpath, draft, *args, **options)
             os.replace(draft, target)
         finally:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import glob
 import os
 import posixpath
@@ -12,6 +13,8 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
 from . import errors
+
+_ACL = "system.posix_acl_access"
 
 
 class Local(LocalFileSystem):
@@ -106,6 +109,33 @@ def check_removable(paths: Any) -> None:
     for path in map(stringify_path, paths if isinstance(paths, list) else [paths]):
         if posixpath.basename(path.rstrip("/")) == ".":
             raise errors._of("invalid", f"{path} ends in a dot; to remove or move a folder, call it by its own name")
+
+
+def make_draft(draft: str, target: str) -> None:
+    """An empty local file that is to replace `target`, and lets in the same users."""
+    if not os.path.exists(target):
+        return open(draft, "xb").close()
+    # A rename would replace a file that the user may not write.
+    open(target, "ab").close()
+    os.close(os.open(draft, os.O_CREAT | os.O_EXCL, 0o600))
+    old, acl = os.stat(target), _acl_of(target)
+    # Only its members may give a file a group, so that is left alone if it decides nothing.
+    if acl or old.st_mode >> 3 & 0o7 != old.st_mode & 0o7:
+        os.chown(draft, -1, old.st_gid)
+    if acl:
+        os.setxattr(draft, _ACL, acl)
+    elif _acl_of(draft):
+        os.removexattr(draft, _ACL)
+    os.chmod(draft, old.st_mode & 0o7777)
+
+
+def _acl_of(path: str) -> bytes | None:
+    try:
+        return os.getxattr(path, _ACL)
+    except OSError as error:
+        if error.errno not in (errno.ENODATA, errno.ENOTSUP):
+            raise
+        return None
 
 
 def check_may_name_file(path: Any) -> None:

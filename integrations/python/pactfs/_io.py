@@ -16,6 +16,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import io
 import json
 import operator
@@ -73,7 +74,7 @@ class Raw(io.RawIOBase):
         self._finish = finish
         self._unsaved = finish is not None
         self._owed_to: _native.Files | None = None
-        self._collected = self.failed_to_close = self._was_written = False
+        self._collected = self._was_let_go = self.failed_to_close = self._was_written = False
         # Whether dropping it loses nothing that the program believes saved.
         self._may_be_dropped = False
         self._close_error: BaseException | None = None
@@ -132,9 +133,11 @@ class Raw(io.RawIOBase):
         if not self._unsaved:
             return self._end(None)
         if self._is_closed_by_finalizer() or (self._collected and not self.closed):
+            # pyarrow drops a blank file as it raises about a schema or an option. But the collector ends a cycle's
+            # layers in any order, so one above may still hold bytes, unless nothing refers to our buffer any more.
+            is_blank = self._was_let_go and not self._was_written
             self._dealloc_warn(self)
-            # The buffer has been flushed by now. pyarrow drops a blank file as it raises about a schema or an option.
-            self._may_be_dropped |= not self._was_written
+            self._may_be_dropped |= is_blank
             return self._end(None)
         failure = self._if_new(_failure()) or _callers.leaving_failure("fsspec.core")
         if _callers.is_leaving_by_exception():
@@ -237,10 +240,12 @@ class Raw(io.RawIOBase):
             with contextlib.suppress(errors.Error):
                 joined.settle(self.name)
 
-    def _dealloc_warn(self, _: object) -> None:
+    def _dealloc_warn(self, layer: object) -> None:
         """Python's buffered and text layers call this on the file beneath them, when they are collected unclosed."""
         finish, self._finish = self._finish, None
         if finish:
+            # The collector marks an object before it runs its finalizer. One that lost its last reference is not yet.
+            self._was_let_go = not gc.is_finalized(layer)
             self.spoils = self._collected = True
             # A write that failed has told the program.
             self._may_be_dropped = self.writes_begun > 0

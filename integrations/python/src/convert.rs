@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use pactfs_client::ClientConfig;
+use pactfs_types::op::{Entry, Stat};
 use pactfs_types::{Error, Result};
 
 pub fn config(cluster: Option<PathBuf>) -> Result<ClientConfig> {
@@ -18,4 +19,13 @@ pub fn timeout(seconds: f64) -> Result<Duration> {
 
 pub fn json(record: impl serde::Serialize) -> String {
     serde_json::to_string(&record).expect("our records always encode")
+}
+
+/// Python has no use for them, and JSON cannot hold them: their keys are not strings.
+pub fn without_acls(stat: Stat) -> Stat {
+    Stat { acls: Default::default(), ..stat }
+}
+
+pub fn entries_without_acls(entries: Vec<Entry>) -> Vec<Entry> {
+    entries.into_iter().map(|entry| Entry { stat: entry.stat.map(without_acls), ..entry }).collect()
 }

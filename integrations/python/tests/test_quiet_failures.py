@@ -182,7 +182,6 @@ def test_a_file_or_a_writer_that_is_collected_publishes_nothing(client, spec, ho
     assert client.read(f"{home}/f") == b"old"
 
 
-@pytest.mark.xfail(reason="dropped-file-in-a-cycle-can-go-unreported", raises=pytest.fail.Exception, strict=True)
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_a_loss_is_reported_though_the_collector_ran_as_the_file_was_opened(client, spec, home, monkeypatch):
     def collect_first(*arguments):
@@ -197,6 +196,23 @@ def test_a_loss_is_reported_though_the_collector_ran_as_the_file_was_opened(clie
         del holder
         gc.collect()
     expect_loss(client, f"{home}/f")
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning", "ignore:.*was never closed")
+@pytest.mark.parametrize("way", ["another's buffer", "another's text layer"])
+def test_and_whenever_else_it_runs(client, spec, home, way):
+    usual = gc.get_threshold()
+    for allocations in range(1, 30):
+        gc.set_threshold(allocations, 2, 3)
+        try:
+            holder = [DROPPED[way](spec, f"{home}/f")]
+        finally:
+            gc.set_threshold(*usual)
+        holder.append(holder)
+        del holder
+        gc.collect(allocations % 3)
+        gc.collect()
+        expect_loss(client, f"{home}/f")
 
 
 def test_a_finalizer_may_write_a_whole_file(client, home):

@@ -16,7 +16,7 @@ import uuid
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Optional
+from typing import IO, Any, Optional
 
 import tomli_w
 from snakemake.io import is_flagged
@@ -221,7 +221,8 @@ class Executor(RemoteExecutor):
         if not (attempt and unpack(self.cluster.kept_files(name, attempt["attempt"], f"{ARCHIVE}*"), logs)):
             for log in logs:
                 if not log.is_dir():
-                    log.write_text(epitaph)
+                    # Nothing says who the rule would have let read these words.
+                    store(io.BytesIO(epitaph.encode()), log, 0o600)
         self.fail(info, epitaph)
         return True
 
@@ -253,14 +254,28 @@ def unpack(packed: bytes, logs: list[Path]) -> bool:
         with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
             for member in archive.getmembers():
                 number, *below = Path(member.name).parts
-                if (content := archive.extractfile(member)) and ".." not in below:
-                    path = logs[int(number)].joinpath(*below)
-                    path.parent.mkdir(parents=True, exist_ok=True)
-                    with path.open("wb") as log:
-                        shutil.copyfileobj(content, log)
+                if ".." in below:
+                    continue
+                path = logs[int(number)].joinpath(*below)
+                if content := archive.extractfile(member):
+                    store(content, path, member.mode)
+                else:
+                    path.mkdir(member.mode | 0o700, parents=True, exist_ok=True)
     except (tarfile.TarError, EOFError):
         return False
     return True
+
+
+def store(content: IO[bytes], log: Path, mode: int) -> None:
+    """It replaces the old log, as Snakemake does. To write into that would also change whatever it is a link to."""
+    log.parent.mkdir(parents=True, exist_ok=True)
+    draft = log.with_name(f".log-{secrets.token_hex(8)}")
+    try:
+        with open(draft, "xb", opener=lambda path, flags: os.open(path, flags, mode)) as file:
+            shutil.copyfileobj(content, file)
+        draft.replace(log)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def members_of(job: Job) -> list[Any]:

@@ -4,16 +4,19 @@ The job's description comes on stdin. If the job fails so does the attempt, and 
 archive among the attempt's own, for the executor to unpack. This file is run by its path, and imports only the standard library.
 """
 
+import contextlib
 import ctypes
 import json
 import os
 import subprocess
 import sys
 import tarfile
+import tempfile
 import time
 from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
+ACL = "system.posix_acl_access"
 # The archive of a failed job's logs lies in pieces whose names begin with this.
 ARCHIVE = "logs.tar.gz."
 # A worker keeps files of up to this size whole, and four of them.
@@ -23,29 +26,56 @@ PIECE_BYTES = 16 << 20
 def main() -> None:
     job = json.load(sys.stdin)
     os.umask(job["umask"])
+    for log in filter(os.path.isfile, job["logs"]):
+        os.remove(log)
+    older = {(path, version_of(path)) for log in job["logs"] for path in tree_of(Path(log))}
     if not run(job["command"], job["environment"], job["logs"]):
-        pack(job["logs"])
+        pack(job["logs"], older)
         sys.exit(1)
 
 
-def pack(logs: list[str]) -> None:
-    """Each log has its place in the list as its name."""
+def pack(logs: list[str], older: set[tuple[Path, object]]) -> None:
+    """Each log has its place in the list as its name. What a folder of logs held already may be others', and is left out."""
     splitting = ["split", f"--bytes={PIECE_BYTES}", "-", ARCHIVE]
     with (
         subprocess.Popen(splitting, stdin=subprocess.PIPE) as split,
         tarfile.open(fileobj=split.stdin, mode="w|gz", dereference=True) as archive,
     ):
         for number, log in enumerate(logs):
-            if Path(log).exists():
-                archive.add(log, arcname=str(number))
+            for path in tree_of(Path(log)):
+                if (path, version_of(path)) not in older:
+                    member = archive.gettarinfo(path, str(str(number) / path.relative_to(log)))
+                    member.mode &= 0o777 if is_like_a_new_file(path) else 0o700
+                    with path.open("rb") if member.isfile() else contextlib.nullcontext() as content:
+                        archive.addfile(member, content)
+
+
+def tree_of(log: Path) -> list[Path]:
+    """Its files and folders, each folder before its content."""
+    return [path for path in [log, *sorted(log.rglob("*") if log.is_dir() else [])] if path.is_file() or path.is_dir()]
+
+
+def version_of(path: Path) -> object:
+    found = path.stat()
+    return found.st_ino, found.st_size, found.st_mtime_ns
+
+
+def is_like_a_new_file(path: Path) -> bool:
+    """Whether the same users could read a new file of its mode in its place, which is what the executor will store."""
+
+    def access_to(name: str | Path) -> object:
+        return os.stat(name).st_gid, ACL in os.listxattr(name) and os.getxattr(name, ACL)
+
+    with contextlib.suppress(OSError), tempfile.NamedTemporaryFile(dir=path.parent) as new:
+        os.chmod(new.name, path.stat().st_mode & 0o777)
+        return not path.is_symlink() and access_to(new.name) == access_to(path)
+    return False
 
 
 def run(command: str, environment: dict[str, str], logs: list[str]) -> bool:
     # Every job would write the same `__pycache__`, and so clash with the others.
     inherited = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": os.getcwd()}
     del inherited["PACTFS_TXN"]
-    for log in filter(os.path.isfile, logs):
-        os.remove(log)
     # Orphans become our children, so that we know of those that leave the job's process group.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
     job = subprocess.Popen(

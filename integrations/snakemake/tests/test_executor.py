@@ -709,3 +709,59 @@ def test_rules_that_hard_link_one_input_can_be_run_again_side_by_side(workflow):
     for _ in range(2):
         workflow.run("--forceall")
         assert workflow.stat("ref")["links"] == 3
+
+
+# The parent of the leader of the rule's process group is task.py.
+KILL_THE_TASK = "kill -9 $(cut -d' ' -f4 /proc/$(cut -d' ' -f5 /proc/$$/stat)/stat)"
+
+
+@pytest.mark.parametrize("end", ["false", KILL_THE_TASK], ids=["fails", "is-killed"])
+def test_a_failed_rules_logs_replace_the_old_ones_and_spare_what_those_link_to(workflow, end):
+    workflow.write(f"""
+rule broken:
+    output: "out"
+    log: "soft", "hard"
+    shell: "echo broke | tee soft hard; {end}"
+""")
+    for name in "report", "archived":
+        (workflow / name).write_text("first\n")
+    (workflow / "soft").symlink_to("report")
+    os.link(workflow / "archived", workflow / "hard")
+    workflow.run(code=1)
+    assert [(workflow / name).read_text() for name in ("report", "archived")] == ["first\n"] * 2
+    assert all("broke" in (workflow / name).read_text() for name in ("soft", "hard"))
+    assert end == "false" or workflow.stat("soft")["mode"] == 0o600
+
+
+def test_a_failed_rule_does_not_put_back_the_older_files_of_its_folder_of_logs(workflow):
+    workflow.write('rule broken:\n    output: "out"\n    log: "logs"\n    shell: "echo broke > logs/ours; hold it; false"\n')
+    (workflow / "logs").mkdir()
+    for name in "ours", "theirs":
+        (workflow / "logs" / name).write_text("first\n")
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "it")
+    (workflow / "logs/theirs").write_text("second\n")
+    workflow.free("it")
+    finish(snakemake, code=1)
+    assert [(workflow / "logs" / name).read_text() for name in ("ours", "theirs")] == ["broke\n", "second\n"]
+
+
+def test_a_failed_rules_logs_are_no_more_open_than_it_made_them(workflow):
+    workflow.write("""
+rule broken:
+    output: "out"
+    log: "usual", "private", "link", "shared", "folder"
+    shell: '''mkdir -m 700 folder closed; echo secret | tee usual private shared folder/file closed/file
+        ln -s closed/file link; chmod 600 private shared; setfacl -m u:$(id -u):r shared; false'''
+""")
+    finish(workflow.start(umask=0o022), code=1)
+    modes = {"usual": 0o644, "private": 0o600, "link": 0o600, "shared": 0o600, "folder": 0o700}
+    assert {name: workflow.stat(name)["mode"] for name in modes} == modes
+    assert {(workflow / name).read_text() for name in ("usual", "private", "link", "shared", "folder/file")} == {"secret\n"}
+
+
+def test_they_stay_shared_by_their_folders_acl(workflow):
+    workflow.write('rule broken:\n    output: "out"\n    log: "log"\n    shell: "echo said > log; false"\n')
+    workflow.cluster.run("pactfs", "setfacl", "-m", "d:g:imaging:rX,d:o::-", f"/{workflow.folder.name}")
+    workflow.run(code=1)
+    assert workflow.stat("log")["mode"] == 0o640 and workflow.stat("log")["acl"]

@@ -54,6 +54,10 @@ final class Batch implements AutoCloseable {
       return new Request(Map.of("op", "clone", "from", from, "to", to));
     }
 
+    static Request copyIfAbsent(String from, String to) {
+      return new Request(copy(from, to).fields(), "exists");
+    }
+
     static Request createIfAbsent(String path) {
       return new Request(Map.of("op", "create", "path", path), "exists");
     }

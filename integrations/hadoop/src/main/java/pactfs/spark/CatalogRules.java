@@ -3,12 +3,14 @@ package pactfs.spark;
 import java.net.URI;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogUtils;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
+import org.apache.spark.sql.execution.command.RepairTableCommand;
 import org.apache.spark.sql.execution.command.SaveAsV1TableCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -35,6 +37,9 @@ final class CatalogRules {
       StaticPartition.checkIsNew(insert);
     } else if (plan instanceof CreateDataSourceTableAsSelectCommand create) {
       checkPartitions(create.table());
+    } else if (plan instanceof RepairTableCommand repair && isMountedTable(repair.tableName())) {
+      throw new IllegalArgumentException("this would make the catalog keep the partitions of " + repair.tableName() + ", which is in pactfs,"
+          + " so nothing is changed. Its folder is their only record: REFRESH TABLE reads that again");
     } else if (plan.nodeName().equals("SaveAsV1TableCommand")) {
       // By name, since older releases of Spark lack the class.
       checkReplacesNoTable(plan);
@@ -55,18 +60,23 @@ final class CatalogRules {
 
   private static IllegalArgumentException refusalOf(CatalogTable table) {
     return new IllegalArgumentException("the catalog would keep the partitions of " + table.identifier() + ", and cannot join a commit in"
-        + " pactfs. Set " + SETTING + ". If the table was made without that, make another over its folder with CREATE TABLE ... LOCATION");
+        + " pactfs. Set " + SETTING + ". If the table was made without that, make another over its folder with CREATE TABLE, its columns, PARTITIONED BY and LOCATION");
   }
 
   /** Spark drops the old table before it writes the new one, which removes a managed table's files. */
   private static void checkReplacesNoTable(LogicalPlan plan) {
     SaveAsV1TableCommand save = (SaveAsV1TableCommand) plan;
-    SessionCatalog catalog = SparkSession.active().sessionState().catalog();
-    var name = catalog.qualifyIdentifier(save.tableDesc().identifier());
-    if (save.mode() == SaveMode.Overwrite && catalog.tableExists(name) && isMounted(catalog.externalCatalog().getTable(name.database().get(), name.table()))) {
+    TableIdentifier name = save.tableDesc().identifier();
+    if (save.mode() == SaveMode.Overwrite && isMountedTable(name)) {
       throw new IllegalArgumentException("saveAsTable would drop " + name + " before the new rows have committed, so nothing is changed."
           + " Use insertInto with overwrite, which replaces them in one transaction, or save under another name");
     }
+  }
+
+  private static boolean isMountedTable(TableIdentifier given) {
+    SessionCatalog catalog = SparkSession.active().sessionState().catalog();
+    TableIdentifier name = catalog.qualifyIdentifier(given);
+    return catalog.tableExists(name) && isMounted(catalog.externalCatalog().getTable(name.database().get(), name.table()));
   }
 
   /** A new table may have no folder yet, or a path that is relative to its database's. */

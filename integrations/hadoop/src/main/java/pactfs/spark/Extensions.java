@@ -1,11 +1,13 @@
 package pactfs.spark;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -14,7 +16,7 @@ import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
-/** Brings {@link CatalogRules}, {@link Listings} and {@link ListedFiles} into each session. Spark finds it in the jar's list of services. */
+/** Brings {@link CatalogRules}, {@link Listings}, {@link SharedListings} and {@link ListedFiles} into each session. Spark finds it in the jar's list of services. */
 public final class Extensions implements SparkSessionExtensionsProvider {
   private static final SparkStrategy STRATEGY = new SparkStrategy() {
     @Override
@@ -31,12 +33,7 @@ public final class Extensions implements SparkSessionExtensionsProvider {
   private static final ColumnarRule CHECKED_SCANS = new ColumnarRule() {
     @Override
     public Rule<SparkPlan> preColumnarTransitions() {
-      return new Rule<>() {
-        @Override
-        public SparkPlan apply(SparkPlan plan) {
-          return ListedFiles.checkedIn(plan);
-        }
-      };
+      return rule(ListedFiles::checkedIn);
     }
   };
 
@@ -44,6 +41,9 @@ public final class Extensions implements SparkSessionExtensionsProvider {
   public BoxedUnit apply(SparkSessionExtensions extensions) {
     extensions.injectColumnar(session -> CHECKED_SCANS);
     extensions.injectPlannerStrategy(session -> STRATEGY);
+    extensions.injectHintResolutionRule(session -> rule((LogicalPlan plan) -> SharedListings.ofThisQuery().noteDataFrames(plan)));
+    extensions.injectPostHocResolutionRule(session -> rule((LogicalPlan plan) -> SharedListings.ofThisQuery().shareIndexes(plan)));
+    extensions.injectPreCBORule(session -> rule((LogicalPlan plan) -> SharedListings.ofThisQuery().freezeIndexes(plan)));
     // So that a DataFrame has the files of the moment when it was made, and not those of its first query.
     extensions.injectCheckRule(session -> plan -> {
       CatalogRules.check(plan);
@@ -51,6 +51,15 @@ public final class Extensions implements SparkSessionExtensionsProvider {
       return BoxedUnit.UNIT;
     });
     return BoxedUnit.UNIT;
+  }
+
+  private static <T extends TreeNode<?>> Rule<T> rule(UnaryOperator<T> change) {
+    return new Rule<>() {
+      @Override
+      public T apply(T plan) {
+        return change.apply(plan);
+      }
+    };
   }
 
   /** For a session that did not find the list of services, as when these classes are packed into another jar. */

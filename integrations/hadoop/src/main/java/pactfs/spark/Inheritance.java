@@ -33,7 +33,7 @@ record Inheritance(String group, JsonNode copies, JsonNode coding) {
     return models;
   }
 
-  private static Stream<String> upwards(String path) {
+  static Stream<String> upwards(String path) {
     return Stream.iterate(Path.of(path), Objects::nonNull, Path::getParent).map(Path::toString);
   }
 

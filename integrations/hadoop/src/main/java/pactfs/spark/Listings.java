@@ -3,9 +3,11 @@ package pactfs.spark;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
 import org.apache.commons.collections4.map.ReferenceIdentityMap;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
@@ -14,6 +16,7 @@ import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.FileTable;
+import scala.collection.mutable.LinkedHashMap;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -24,9 +27,9 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class Listings {
   static final int TRIES_MAX = 10;
-  /** An index makes a new map of its files whenever it lists them. These are the maps that have been confirmed. */
-  private static final Set<Object> SETTLED = Collections.synchronizedSet(
-      Collections.newSetFromMap(new ReferenceIdentityMap<>(ReferenceStrength.WEAK, ReferenceStrength.HARD)));
+  /** An index makes a new map of its files whenever it lists them. These have been confirmed if true, or are not in pactfs. */
+  private static final Map<Object, Boolean> SETTLED =
+      Collections.synchronizedMap(new ReferenceIdentityMap<>(ReferenceStrength.WEAK, ReferenceStrength.HARD));
 
   private Listings() {}
 
@@ -38,28 +41,39 @@ final class Listings {
     }
   }
 
-  private static void settle(InMemoryFileIndex index) {
-    if (!SETTLED.contains(index.leafFiles())) {
-      synchronized (index) {
-        if (isMounted(index)) {
-          listUntilSteady(index);
+  /** Returns the files, since an insert on another thread may refresh the index at any time. */
+  static LinkedHashMap<Path, FileStatus> settle(InMemoryFileIndex index) {
+    synchronized (index) {
+      LinkedHashMap<Path, FileStatus> files = index.leafFiles();
+      if (!SETTLED.containsKey(files)) {
+        boolean isMounted = isMounted(index);
+        if (isMounted) {
+          files = listUntilSteady(index);
           MountFileSystem.checkPatternsStillMatch(CollectionConverters.asJava(index.rootPaths()));
         }
-        SETTLED.add(index.leafFiles());
+        SETTLED.put(files, isMounted);
       }
+      return files;
     }
   }
 
-  private static void listUntilSteady(InMemoryFileIndex index) {
+  /** As {@link #isMounted}, but it does not look at the paths of a settled index again. */
+  static boolean isOfPactfs(InMemoryFileIndex index) {
+    Boolean known = SETTLED.get(index.leafFiles());
+    return known == null ? isMounted(index) : known;
+  }
+
+  private static LinkedHashMap<Path, FileStatus> listUntilSteady(InMemoryFileIndex index) {
     Path table = index.rootPaths().head();
     MountFileSystem.require(index.hadoopConf());
     Object partitioning = index.partitionSchema();
     Set<String> before = new HashSet<>(List.of(index.inputFiles()));
     for (int tries = 0; tries < TRIES_MAX; tries++) {
       index.refresh();
+      LinkedHashMap<Path, FileStatus> files = index.leafFiles();
       Set<String> after = new HashSet<>(List.of(index.inputFiles()));
-      if (after.equals(before) && EmptyRoots.areEmpty(index)) {
-        return;
+      if (after.equals(before) && EmptyRoots.areEmpty(index) && index.leafFiles() == files) {
+        return files;
       }
       // The reader's schema may have come from the first listing.
       if (!after.containsAll(before) || !index.partitionSchema().equals(partitioning)) {

@@ -6,7 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
@@ -85,7 +89,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public void setupJob(JobContext job) {
-    createStaging();
+    createStaging(Umask.of(job).isPresent());
     // The commit will need the program and a key to the mounted cluster. It is better to hear of their lack now.
     try (Batch batch = new Batch(job.getConfiguration())) {
       batch.transact(List.of(Request.stat(staging.inPactfs())));
@@ -134,6 +138,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   /** The files have been closed, which on the mount makes them durable. */
   @Override
   public TaskCommitMessage commitTask(TaskAttemptContext attempt) {
+    Umask.of(attempt).ifPresent(umask -> manifest.forEach(move -> umask.applyTo(new MountedPath(output.mount(), output.top(), move.staged()))));
     return new TaskCommitMessage(manifest.toArray(Move[]::new));
   }
 
@@ -155,16 +160,18 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
 
     List<Request> requests = new ArrayList<>();
+    Optional<String> model = Umask.of(job).map(umask -> umask.makeFolder(staging.resolve("model")));
     if (claimsPartition) {
       MountedPath folder = output.resolve(partition.get().folder());
-      requests.addAll(List.of(Request.mkdirs(folder.parent().inPactfs()), Request.mkdir(folder.inPactfs())));
+      requests.addAll(makeFolders(List.of(folder.parent().inPactfs()), model));
+      requests.add(makeNewFolder(folder.inPactfs(), model));
     }
     overwritten.forEach(path -> requests.add(Request.removeIfPresent(path)));
     // If another job has made the output meanwhile, this one fails, and their files are not mixed.
-    requests.add(isNew ? Request.mkdir(output.inPactfs()) : Request.mkdirs(output.inPactfs()));
+    requests.addAll(isNew ? List.of(makeNewFolder(output.inPactfs(), model)) : makeFolders(List.of(output.inPactfs()), model));
     Map<String, String> places = new TreeMap<>();
     folders.forEach(folder -> places.put(folder, placeOf(folder)));
-    places.values().forEach(place -> requests.add(Request.mkdirs(place)));
+    requests.addAll(makeFolders(places.values(), model));
     List<String> sources = restage(job, moves, places);
     for (int index = 0; index < moves.size(); index++) {
       Move move = moves.get(index);
@@ -179,6 +186,18 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
     }
+  }
+
+  /** A request cannot give a mode, but a copy of the empty folder {@code model} has that one's. */
+  private static Request makeNewFolder(String folder, Optional<String> model) {
+    return model.map(it -> Request.copy(it, folder)).orElse(Request.mkdir(folder));
+  }
+
+  /** As {@code mkdir -p} of each. */
+  private List<Request> makeFolders(Collection<String> folders, Optional<String> model) {
+    Stream<Request> copies = model.stream().flatMap(it -> folders.stream().flatMap(Inheritance::upwards)
+        .filter(folder -> (folder + "/").startsWith(output.inPactfs() + "/")).distinct().sorted().map(folder -> Request.copyIfAbsent(it, folder)));
+    return Stream.concat(copies, folders.stream().map(Request::mkdirs)).toList();
   }
 
   /**
@@ -232,18 +251,25 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
   }
 
-  /** If the output's folder stays, this is made in there and moved out, so that its files inherit that group and copies. */
-  private void createStaging() {
+  /**
+   * If the output's folder stays, this is made in there and moved out, so that its files inherit that group and copies.
+   * That folder no longer guards them then, so this one is private unless everybody may read the output.
+   */
+  private void createStaging(boolean hasUmask) {
     try {
+      Set<PosixFilePermission> open = PosixFilePermissions.fromString("------r-x");
+      boolean isOpen = !hasUmask && (!output.exists() || Files.getPosixFilePermissions(output.local()).containsAll(open));
+      var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(isOpen ? "rwxrwxrwx" : "rwx------"));
       if (!isNew && !overwritten.contains(output.inPactfs())) {
         try {
-          Files.move(Files.createDirectory(output.local().resolve(staging.local().getFileName())), staging.local());
+          Files.move(Files.createDirectory(output.local().resolve(staging.local().getFileName()), mode), staging.local());
           return;
         } catch (NoSuchFileException | AccessDeniedException replacedOrClosed) {
           FileUtil.fullyDelete(output.local().resolve(staging.local().getFileName()).toFile());
         }
       }
-      Files.createDirectories(staging.local());
+      Files.createDirectories(staging.parent().local());
+      Files.createDirectory(staging.local(), mode);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
