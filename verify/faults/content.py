@@ -101,3 +101,32 @@ def busy_piece(version: int) -> tuple[str, int, bytes]:
     data = random.Random(f"busy {version}").randbytes(BUSY_PIECE_BYTES)
     # Pieces overlap, so that later points need parts of old blocks.
     return BUSY_FILES[number], turn % BUSY_TURNS * BUSY_PIECE_BYTES * 3 // 4, data
+
+
+SCATTERED_BYTES, HEADER_BYTES = 1 << 20, 16
+
+
+def scattered_edits(seed: int, version: int) -> list[tuple[int, bytes | None]]:
+    """The offsets and bytes that make this version of a scattered file. No bytes means that all from there on becomes a hole."""
+    draw = random.Random(f"scattered {seed} {version}")
+    count, longest = draw.choice([(4, 9000), (40, 3000), (400, 500), (2500, 24)])
+    edits: list[tuple[int, bytes | None]] = [
+        (draw.randrange(HEADER_BYTES, SCATTERED_BYTES - longest), draw.randbytes(draw.randint(1, longest))) for _ in range(count)
+    ]
+    if draw.random() < 0.15:
+        edits.insert(draw.randrange(count), (draw.randrange(SCATTERED_BYTES // 2, SCATTERED_BYTES), None))
+    return [*edits, (0, b"%16d" % version)] if version else [(0, b"%16d" % 0 + draw.randbytes(SCATTERED_BYTES - HEADER_BYTES))]
+
+
+def unpacked(seed: int) -> dict[str, bytes]:
+    """The files of a tree that one mounted transaction makes."""
+    draw = random.Random(f"unpacked {seed}")
+    sizes = [int(2 ** draw.uniform(0, 17)) - 1 for _ in range(draw.randint(5, 60))]
+    return {f"{draw.choice(['', 'a/', 'a/b/'])}{n}": draw.randbytes(size) for n, size in enumerate(sizes)}
+
+
+def s3_object(token: int) -> bytes:
+    """It begins with its token. One in 23 is large enough to be sent in two parts."""
+    draw = random.Random(f"object {token}")
+    size = (5 << 20) + draw.randrange(1 << 20) if token % 23 == 0 else int(2 ** draw.uniform(0, 19.5))
+    return b"%16d" % token + draw.randbytes(size)

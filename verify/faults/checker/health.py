@@ -97,6 +97,8 @@ def check_coverage(history):
     for kind in ["end", "job", "fsck", "disks", "rights", "merge", "count", *(["samples"] if mounted else [])]:
         if not history.events[kind]:
             yield "harness", f"the record has no `{kind}` event"
+    if history.events["rights"] and not any(event["tries"] for event in history.events["rights"]):
+        yield "harness", "nobody's rights were tried"
     if history.events["census_begun"] and not history.events["census"]:
         yield "harness", "the census of the workers saw no task"
     if not history.events["episode"] + history.events["interlude"]:

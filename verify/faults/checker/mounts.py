@@ -21,7 +21,7 @@ WHOLE = "".join(content.PARTS)
 def check_races(history):
     judges: dict = {"grow": _grow, "replace": _replace, "remove": _remove, "usurp": _usurp, "claim": _claim}
     judges |= {"grow_sent": _grow, "grow_mapped": _grow, "trickle": _grow, "paint": _paint, "count": _count}
-    judges |= {"rewrite": _replace, "hold_lock": _hold_lock}
+    judges |= {"rewrite": _replace, "hold_lock": _hold_lock, "take_turns": _take_turns}
     judges |= {"lock_beside_reader": _edition, "lock_covers_process": _edition, "rotate": _rotate}
     judges |= dict.fromkeys(["write_through", "start_afresh", "paint_beside", "seek_end"], _confirmed)
     for race in history.events["race"]:
@@ -52,6 +52,14 @@ def check_waits(history):
         for error in race["errors"]:
             if not is_excused(error["errno"], race["mounts"], error["start"], error["at"]):
                 yield "waits", f"{_describe(race)}: {error}"
+    swaps = [commit for commit in history.events["quiet_commit"] if commit["way"] == "swap"]
+    for watch in history.events["watch"]:
+        for error in watch["errors"]:
+            # A folder is opened first and then listed, and another client may remove it in between.
+            swapped = (swap["path"] for swap in swaps if swap["start"] < error["at"] and error["start"] < swap["at"])
+            has_gone = error["op"] == "list" and error["errno"] == errno.ESTALE and error["path"] in swapped
+            if not has_gone and not is_excused(error["errno"], watch["mounts"], error["start"], error["at"]):
+                yield "waits", f"a look through {watch['client']} got {error}"
 
 
 def _describe(race):
@@ -78,6 +86,10 @@ def _confirmed(_seed, confirmed, read):
 def _count(_seed, lock, least, most, found):
     if not least <= found <= most:
         return "a count under a lock went wrong"
+
+
+def _take_turns(_seed: int, least: int, most: int, found: int) -> str | None:
+    return None if least <= found <= most else "a descriptor that can write did not have the newest version"
 
 
 def _hold_lock(_seed: int, lock: str, turns: list[dict], total: int | None) -> str | None:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from checker.history import FAULT_ERRORS, History
 
 Breaches = Iterator[tuple[str, str]]
+NEWEST_FORMAT = 8
 
 
 def check_quotas(history: History) -> Breaches:
@@ -45,7 +46,7 @@ def check_revocations(history: History) -> Breaches:
 
 def check_upgrade(history: History) -> Breaches:
     for event in history.events["finalize"]:
-        if (event["code"], event["format"]) != ((1, 1) if event["old"] else (0, 7)):
+        if (event["code"], event["format"]) != ((1, 1) if event["old"] else (0, NEWEST_FORMAT)):
             yield "upgrade", f"`finalize` went wrong: {event}"
     if history.events["operations_begun"]:
         errors = {it["error"] for event in history.events["quota"] for it in event["tries"]}

@@ -7,10 +7,12 @@ from checker import health
 from checker.backups import check_backups
 from checker.care import check_coding, check_crowds, check_maintenance
 from checker.duels import check_duels
+from checker.fast_paths import check_fast_paths_ran, check_quiet_trees, check_scattered_files, check_unpacked_trees
 from checker.harsh import check_harsh
 from checker.history import History, check_answers, check_outcomes
 from checker.jobs import check_jobs
 from checker.mounts import check_races, check_waits
+from checker.objects import check_objects
 from checker.operations import check_quotas, check_revocations, check_upgrade
 from checker.order import check_transactions
 from checker.pipelines import check_cores, check_pipelines
@@ -54,6 +56,12 @@ PROMISES = {
     "schedules": "a schedule keeps its newest snapshots, and each is one recent state (with --snapshots)",
     "diff": "`snapshot diff` misses no change (with --snapshots)",
     "namenodes": "a retired namenode takes no part (with --namenodes)",
+    "leases": "what a mount answers from leased folders is linearizable (with --fast-paths)",
+    "queries": "so is what members answer to reads outside a transaction (with --fast-paths)",
+    "patches": "a file reads as its commits left it, while their patches are folded (with --fast-paths)",
+    "unpacked": "a mounted transaction's new tree and its append commit together, or not at all (with --fast-paths)",
+    "objects": "an object is whole and fresh, and of its conditional writes one wins (with --gateways)",
+    "links": "a link gives one version, a pinned one always the same, and a revoked one nothing (with --gateways)",
     "reclaim": "orphans leave the disks",
     "repair": "lost and corrupt copies are made again",
     "replicas": "name-replicas agree",
@@ -87,6 +95,11 @@ CHECKS = [
     check_schedules,
     check_diffs,
     check_namenodes,
+    check_quiet_trees,
+    check_scattered_files,
+    check_unpacked_trees,
+    check_fast_paths_ran,
+    check_objects,
     health.check_progress,
     health.check_storage,
     health.check_deaths,
@@ -184,6 +197,14 @@ def _print_totals(history):
     print(f"backups: {tally(it['command'] + ' ' + it['end'] for it in events['backup'])}")
     print(f"scheduled snapshots read: {len(events['scheduled_tree'])}; diffs: {len(events['diff'])}")
     print(f"changes of namenodes: {tally(it['words'][0] + ' gave ' + str(it['code']) for it in events['node_command'])}")
+    looks = {kind: sum(run["looks"] for it in events[kind] for run in it["seen"]) for kind in ["watch", "query"]}
+    print(f"quiet trees: {looks['watch']} looks through mounts, {looks['query']} queries, {len(events['quiet_commit'])} commits")
+    print(f"reads of scattered files: {len(events['scattered_read'])}")
+    print(f"unpacked trees: {tally('gave ' + str(it['code']) for it in events['unpacked'])}")
+    print(f"writes of objects: {tally(it['way'] + ' ' + it['result'] for it in events['object_write'])}")
+    answers = (f"{'pinned link' if it.get('made') else it['way']} {it['status']}" for it in events["object_read"])
+    print(f"reads of objects: {tally(answers)}")
+    print(f"faults of gateways: {tally(it['kind'] for it in events['gateway_fault'])}")
     print(f"excused stops: {tally(death['excuse'] for death in history.events['death'] if death['excuse'])}")
     for event in history.events["not_run"]:
         print(f"faults that this machine could not do: {', '.join(event['kinds']) or 'none'}")

@@ -2,7 +2,7 @@
 
 import time
 
-from content import GROUPS
+from content import GROUPS, MAIN_USER
 from record import now
 
 REPAIR_S = 180
@@ -37,6 +37,8 @@ def wind_down(load):
     # Replaced outputs would stay for a day. Whatever else jobs have kept must go by itself.
     for user in GROUPS:
         load.program.run("rm", "-r", f"/.pactfs/removed/{user}/replaced")
+    # So would the parts of unfinished uploads, for a week.
+    load.program.run("rm", "-r", f"/.pactfs/uploads/{MAIN_USER}")
     if load.scripts:
         load.scripts.hasten_checkpoint()
     load.close()

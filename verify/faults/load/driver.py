@@ -22,14 +22,18 @@ from load.harsh import Harsh
 from load.jobs import Job
 from load.ledgers import Ledgers
 from load.lull import Lull
-from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, VERSION_RACES, Mount, race
+from load.mounts import HARSH_RACES, HOLDING_RACES, PAGE_AND_LOCK_RACES, RACES, TURN_RACES, VERSION_RACES, Mount, race
+from load.objects import Objects
 from load.operations import Operations
 from load.patching import Patching
+from load.quiet import QuietTrees
+from load.scattering import Scattering
 from load.scripts import Scripts
 from load.snapshots import Snapshots
 from load.streams import Streams
 from load.table import OWNERS
 from load.transaction import Alone, AtSnapshot, Labelled, Mounted, OnMount, UnderRun
+from load.unpacking import Unpacking
 from load.users import Keys, User
 from record import now
 
@@ -159,6 +163,32 @@ class Load:
             for work in Snapshots(self, tree).workloads():
                 self._repeat(work)
         self._repeat(self._duel)
+
+    def start_newest(self, fast_paths: bool, gateways: Any) -> None:
+        """Call after `start`. These workloads need format 8, and so wait for an upgrade to be finalized."""
+
+        def begin() -> None:
+            while not self.has_newest_format():
+                if self._stopping.wait(0.5):
+                    return
+            workloads = []
+            if fast_paths:
+                workloads += QuietTrees(self).workloads() + Scattering(self).workloads()
+                workloads += [*Unpacking(self).workloads(), (self._race, TURN_RACES)] if self.mounts else []
+            if gateways:
+                (objects := Objects(self, gateways)).build()
+                workloads += objects.workloads()
+            for work, *args in workloads:
+                self._repeat(work, *args)
+
+        if fast_paths:
+            self.recorder.add("fast_paths_begun", mounts=len(self.mounts))
+        if gateways:
+            self.recorder.add("gateways_begun")
+        self.once(begin)
+
+    def has_newest_format(self) -> bool:
+        return not self.operations or self.operations.finalized.is_set()
 
     def once(self, work: Callable, *args: Any) -> None:
         """Does it beside the workloads. `finish` waits for it."""

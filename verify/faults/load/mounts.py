@@ -21,6 +21,7 @@ PAGE_AND_LOCK_RACES = ["grow_sent", "grow_sent", "grow_mapped", "trickle", "pain
 HOLDING_RACES = ["hold_lock", "hold_lock", "hold_lock", "rewrite"]
 VERSION_RACES = ["lock_beside_reader", "lock_covers_process", "rotate"]
 HARSH_RACES = ["write_through", "start_afresh", "paint_beside", "seek_end"]
+TURN_RACES = ["take_turns"]
 
 
 def can_mount():

@@ -178,6 +178,28 @@ class Race:
         if SHARES_MAPPINGS:
             self._repeat(keep_mapped)
 
+    def take_turns(self) -> None:
+        """Both mounts keep one file open to write in place. Each counts in its own part of one page, and reads the other's."""
+        sent, saved = [0, 0], [0, 0]
+
+        def count(own: int, file: int) -> None:
+            sent[own] += 1
+            os.pwrite(file, b"%8d" % sent[own], 8 * own)
+            if self._draw.random() < 0.5:
+                os.fsync(file)
+                saved[own] = sent[own]
+            time.sleep(self._draw.choice([0, 0.01, 0.25]))
+            least, found = saved[1 - own], read_on(file)
+            self._note(least=least, most=sent[1 - own], found=int(found[8 - 8 * own :][:8]))
+            self._note(least=sent[own], most=sent[own], found=int(found[8 * own :][:8]))
+
+        self._deadline += 3
+        self._put("file", b"%8d%8d" % (0, 0), self.near)
+        with opened("file", os.O_RDWR, self.near) as near, opened("file", os.O_RDWR, self.far) as far:
+            self._repeat(lambda: count(0, near), lambda: count(1, far))
+        for own, found in enumerate([] if self.errors else self._text("file").split()):
+            self._note(least=sent[own], most=sent[own], found=int(found))
+
     def seek_end(self):
         """Two descriptors on one mount take turns at the end of a file, by `O_APPEND`, `lseek` or `RWF_APPEND`."""
         expected = bytearray()

@@ -55,7 +55,8 @@ class Trespass:
         for part in parts:
             self._modes[part] = self._draw.choice(FILE_MODES if part == "file" else FOLDER_MODES) & mask
             self._require(self._owner.program, "chmod", f"{self._modes[part]:o}", self._paths[part])
-            if part in self._acls or self._draw.random() < 0.4:
+            # An ACL is refused before an upgrade is finalized, which would end the visit with nothing tried.
+            if part in self._acls or self._draw.random() < 0.4 and self._load.has_newest_format():
                 self._set_acl(part)
 
     def _set_acl(self, part):

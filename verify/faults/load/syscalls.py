@@ -94,8 +94,9 @@ def serve(perform, describe):
             reply = {"ok": True, **perform(**request)}
         except OSError as error:
             reply = {"ok": False, **describe(error), "message": str(error)}
-        with _replying:
-            print(json.dumps({"id": request["id"], **reply}), flush=True)
+        # With PYTHONUNBUFFERED set, `sys.stdout` drops the rest of a write that a pause has cut short.
+        with _replying, open(sys.stdout.fileno(), "w", closefd=False) as replies:
+            print(json.dumps({"id": request["id"], **reply}), file=replies)
 
     for line in sys.stdin:
         threading.Thread(target=answer, args=[json.loads(line)]).start()

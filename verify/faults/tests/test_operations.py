@@ -1,5 +1,7 @@
 """The checks that `--operations` adds, on records made by hand. Each bad one differs from a good one in one respect."""
 
+from pathlib import Path
+
 from tests.test_checker import Case
 from tests.test_users import event
 
@@ -35,6 +37,8 @@ class Operations(Case):
         self.check("revoked", event("revoked_key", user="leaver", code=0))
 
     def test_an_upgrade_is_finalized_only_when_every_node_has_it(self) -> None:
-        self.check("", event("finalize", old=["dn1"], code=1, format=1), event("finalize", old=[], code=0, format=7))
+        newest = max(int(folder.name) for folder in (Path(__file__).parents[2] / "formats").glob("[0-9]*") if folder.is_dir())
+        self.check("", event("finalize", old=["dn1"], code=1, format=1), event("finalize", old=[], code=0, format=newest))
+        self.check("upgrade", event("finalize", old=[], code=0, format=newest - 1))
         self.check("upgrade", event("finalize", old=["dn1"], code=1, format=2))
         self.check("upgrade", event("finalize", old=[], code=1, format=1))
