@@ -9,6 +9,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 |---|---|
 | [election](election.md) | How do we go on without a node, if not by a majority vote? |
 | [changing-namenodes](changing-namenodes.md) | How are namenodes added and retired while the cluster runs? |
+| [a-nights-failover](a-nights-failover.md) | Why did a failover on 500 nodes take 0.7 s, and what do the night's reduces wait for? |
 | [shorter-silence](shorter-silence.md) | How is a paused namenode given up in 0.3 s, and no overloaded one? |
 | [sick-namenodes](sick-namenodes.md) | How is one sick namenode found in half a second, when a busy disk stalls all of them for longer? |
 | [log-and-catch-up](log-and-catch-up.md) | How does a checked protocol survive real disks and long logs? |
@@ -145,6 +146,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [crowds](crowds.md) | How did a tracker do that, and why did it fail on 500 machines? |
 | [slow-machines-and-copies](slow-machines-and-copies.md) | Where do large blocks go when all write at once, and which copy is read when some machines are slow? |
 | [long-reads](long-reads.md) | Which copy should a reader ask when disks or links are the limit? |
+| [read-regressions](read-regressions.md) | Why did a stream through the mount, and `cat` over TLS, get slower in 0.8.0? |
 | [write-behind](write-behind.md) | How is an output uploaded while it is written, when it may yet change or be a temporary file? |
 | [python-and-dashboard](python-and-dashboard.md) | How is it reached from Python, and from a browser? |
 | [python-without-guesses](python-without-guesses.md) | What can Python promise about `close` and transactions, without patching or guessing? |
@@ -161,9 +163,11 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [blind-spots](blind-spots.md) | Why did the fault check miss what ordinary users met, and what looks for it now? |
 | [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
 | [reviews/changed-tests](reviews/changed-tests.md) | Is each test that has changed since `e9bd3a6` as strict, file by file? |
+| [reviews/changed-tests-0.8.0](reviews/changed-tests-0.8.0.md) | The same for ACLs, leases and "up to date" in 0.8.0 |
 | [reviews/strict-checks](reviews/strict-checks.md) | Are the checks as strict as the documents, and what caused the unexplained failures? |
 | [runs/fault-check](runs/fault-check.md) | What did each long run of the fault check cover, and how long did writes wait? |
 | [runs/promise-checks](runs/promise-checks.md) | Which runs lie behind the list of promises, and what did each break? |
+| [runs/sixty-four-machines](runs/sixty-four-machines.md) | Do the promises hold when clients on 60 machines are cut off, paused and lose power with the nodes? |
 | [runs/performance](runs/performance.md) | What did each run of the benchmarks give, alone and beside the peers? |
 | [runs/quiet-machine](runs/quiet-machine.md) | Is 0.4.0 slower than 0.3.0, and how does it stand beside Slurm and GlusterFS on an idle machine? |
 | [runs/moving-bytes](runs/moving-bytes.md) | What do moving, coding and repairing a GB cost at the end of 0.4.0, and which aims are missed? |
@@ -182,6 +186,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [full-size-first-changes](full-size-first-changes.md) | And where does it go after streams, fewer calls and leases? |
 | [full-size-patches-and-routes](full-size-patches-and-routes.md) | What do 500 nodes wait for after patch rows, the new shuffle and routes? |
 | [full-size-slow-machines](full-size-slow-machines.md) | Where does the time go on 500 nodes, once slow machines are given less? |
+| [full-size-0.8.0](full-size-0.8.0.md) | Which aims does 0.8.0 meet on 500 nodes, and what stands in the way of the rest? |
 | [crowd](crowd.md) | Can a night run on a thousand nodes of one machine, and what do they keep when idle? |
 | [proved-revocations](proved-revocations.md) | Whose word brings a revocation back after a rollback or a restore? |
 | [security](security.md) | What can a hostile peer do? |
@@ -250,9 +255,12 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [slow-workers-0.8.0](reviews/slow-workers-0.8.0.md) | Can paces starve a task, are filed reads lost, is a sound job stale, and are the changed tests and planted bugs as strict? |
 | [local-disk-0.8.0](reviews/local-disk-0.8.0.md) | Which known losses and wrong answers of Python, Spark and `srun` does a local disk have too? |
 | [mount-0.8.0](reviews/mount-0.8.0.md) | Do blind appends, kept listings, deferred creates and shared pages give a wrong answer in silence? |
+| [mount-again-0.8.0](reviews/mount-again-0.8.0.md) | Do the last fixes to appends and to outputs' ACLs hold? With leases on, is any answer stale, half a transaction or another user's? |
 | [acls-0.8.0](reviews/acls-0.8.0.md) | Does a user whom an ACL refuses reach anything, before or after it is narrowed? Do proved revocations hold? |
 | [night-0.8.0](reviews/night-0.8.0.md) | Does relinking a clone endanger its bytes, and do members' maps or excerpts show what they should not? |
+| [last-changes-0.8.0](reviews/last-changes-0.8.0.md) | Do the last changes to failovers, prefetching and the fault check hold? |
 | [gateway-0.8.0](reviews/gateway-0.8.0.md) | Does somebody who should be refused reach anything through an S3 key, a link or a stolen gateway's file? |
+| [connectors-0.8.0](reviews/connectors-0.8.0.md) | Do Python, Snakemake and Spark lose, garble or show anything that a local disk does not? |
 | [slurm-0.8.0](reviews/slurm-0.8.0.md) | Do terminals admit only their owner, keep streams whole and commit only whole work? Do backfill, affinity and limits hold? |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
@@ -272,6 +280,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [live-inode](live-inode.md) | How do writers on several mounts share a file, mappings included, and how do a log's readers keep clear of its appenders? |
 | [writing-through-a-mount](writing-through-a-mount.md) | How do slowly written files get coded, how does a transaction write thousands at once, and in what order are locks given? |
 | [cold-scripts](cold-scripts.md) | What does a script that imports pandas wait for on a cold worker, and what does it cost the coordinator? |
+| [cold-starts](cold-starts.md) | How many round trips in a row does a cold program wait for, and what may be fetched unasked to spare them? |
 | [deferred-creates](deferred-creates.md) | How does `tar x` in a transaction make files without waiting for the cluster? |
 | [blind-appends](blind-appends.md) | How can `echo >> log` not conflict, when the kernel reads every size? |
 | [sqlite-retries](sqlite-retries.md) | How are locks given in order to a program that never waits for one? |

@@ -14,10 +14,10 @@ The coordinator keeps each thread's last *glimpse* beside the read set. A size t
 
 **Our first version still conflicted for `echo`.** The C library calls `fstat` on stdout to choose a buffer, and the mount cannot see which field it uses. We first excused every `fstat` of the caller's own stdout or stderr. [A review](reviews/mount-0.8.0.md) showed that `test -s /dev/stdout || echo header` then wrote a header after another's line.
 Now the mount reads the call's return address, and excuses only one that lies in glibc's `_IO_file_doallocate`. Excusing all of glibc would not do, since `fseek` takes the end from an `fstat`.
-[The position after an append](bugs/transaction-commits-an-appends-wrong-position.md), which the kernel gives unasked, is still not validated.
+[The position after an append](bugs/transaction-commits-an-appends-wrong-position.md), which the kernel gives unasked, could not be validated. So now only a shell's `>>` is blind, and it has no position.
 
 ## What is left
 
-- Python's `open(log, "a")` seeks to the end, and so conflicts. The mount cannot know that the answer is dropped.
+- A program that opens its own log conflicts. The mount cannot know whether it uses its position.
 - `python3 work.py`, with the outputs beside the script, still runs one task at a time: 55 s. Python has listed that folder, so the conflict is real. `job status` names the path, and says to use `data`.
 - [Tasks' first appends to a missing file](bugs/tasks-first-appends-conflict.md) still conflict.

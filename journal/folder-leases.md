@@ -38,6 +38,20 @@ The first name of a huge folder comes in 37 ms, and had taken 354: a listing is 
 `pactfs bench meta` made 22,000 to 40,000 creates a second with no lease out, and 16,000 to 36,000 beside 5,783 leased names, in three alternate runs on a machine with more work than cores. That says nothing but that the
 difference is within the noise there. It needs a quiet machine.
 
+### In the night
+
+**The night takes no lease**, since only mounts do. `bench night` reports `lease_calls_per_task`, which is 0, and the tests that count a task's calls fail if a job has made one. So its commits pay the one lock, and its failover waits for no term.
+
+**One busy mount anywhere adds 0.7 s to every writer's stall at a failover, and nothing to queries.** These are small nights on 4 storage nodes, with a round trip of 3 ms to the namenodes and the coordinator killed at 0.9 s.
+The busy mount stats and lists a folder every 10 ms, which the night never touches. The runs were alternate, at a load of 110 to 160 on 32 cores.
+
+| beside the night | longest stall, s | commit p99, ms | analysts' p99, ms | the night, s |
+|---|---|---|---|---|
+| an idle mount | 0.17, 0.27, 0.19 | 131, 214, 154 | 115, 188, 133 | 1.7, 1.8, 1.7 |
+| a busy one | 0.94, 0.97, 0.92 | 793, 927, 893 | 104, 99, 64 | 2.1, 2.1, 1.9 |
+
+A centre will nearly always have a busy mount, so the second row is the one that it will see. It keeps the guard of 2 s on stalls. In a night this short it breaks that of 250 ms on commits.
+
 ## Decisions
 
 - **The cache is below the mount, in the client.** It answers the same queries that the mount sent before, so the mount's rules about nodes and versions did not change, and the simulator runs it. `--max-age` had kept listings in the

@@ -37,8 +37,8 @@ We have since stopped widening it, because the kernel reads as much around every
 That costs a cold sequential reader on root's mount about 12%: a median of 408 MB/s against 464, in five alternate runs of the development build on a busy machine.
 
 Not tried: pushing pages into the cache from our own threads (`FUSE_NOTIFY_STORE`), which would take that work off the reader. A push
-waits for any page that a pending read has locked, so a mount killed at that moment could wait for itself for good. Still worth trying:
-answering a read whose bytes are at hand on the thread that received it, which saves one wake-up in three.
+waits for any page that a pending read has locked, so a mount killed at that moment could wait for itself for good. We have since taken to
+[answering a read whose bytes are at hand](read-regressions.md) on the thread that received it.
 
 ## Paths and inodes
 

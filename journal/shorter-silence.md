@@ -9,6 +9,8 @@ Every commit waits for every member, so a paused or cut-off one stalled writes f
 A peer is a suspect after 250 ms, plus three times [the worst recent lateness](../crates/meta/commit/src/jitter.rs) of any heartbeat or of our own tick. It is given up once every other peer that we hear misses it too, and after 600 ms in any case.
 Suspicions travel in the heartbeat's list of stuttering peers, so no message changes. A peer of 0.2.0 voices none, and the wait is then much as it was. Safety rests on none of this.
 
+A pause of one process [has since stopped counting](a-nights-failover.md) for the others.
+
 ## What failed
 
 - **The adaptive limit alone.** When a coordinator lost 30% of its packets, single links timed out, and the view changed over bad ones. In the protocol's tests, 4 runs of 400 stalled for over 1.5 s and the worst for 2.7 s, against 1 and 1.6 s before.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in `e9bd3a6` or later. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the README's [known issues](../../README.md#known-issues).
+One file for each bug that was found in `e9bd3a6` or later. Each ends with who found it; for the older ones that was worked out afterwards, from the reviews that name them. Those that are still open are under the [known issues](../../docs/known-issues.md).
 
 | name | what went wrong |
 |---|---|
@@ -32,6 +32,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [append-lifts-the-bar-on-a-file-with-lost-writes](append-lifts-the-bar-on-a-file-with-lost-writes.md) | An append let a file with lost writes be put in place |
 | [append-outlives-a-later-truncation](append-outlives-a-later-truncation.md) | An append outlives a later truncation (open) |
 | [append-tells-wrong-position](append-tells-wrong-position.md) | After an append, the descriptor's position can be wrong (open) |
+| [appenders-output-cannot-seek-in-a-transaction](appenders-output-cannot-seek-in-a-transaction.md) | In a mounted transaction, a program that asks for the position of its `>>` fails (open) |
 | [appenders-truncate-cuts-anothers-append](appenders-truncate-cuts-anothers-append.md) | A Python appender's `truncate` cut off another's append |
 | [arrows-destructor-within-a-call-saves-half-a-file](arrows-destructor-within-a-call-saves-half-a-file.md) | A destructor of Arrow's that runs within a call saves half a file (open) |
 | [asyncio-task-joins-anothers-transaction](asyncio-task-joins-anothers-transaction.md) | One asyncio task's write by URL was lost when another task's transaction aborted |
@@ -43,6 +44,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-script-commits-half-a-file](atomic-script-commits-half-a-file.md) | An atomic script committed half a file |
 | [atomic-script-completes-without-its-output](atomic-script-completes-without-its-output.md) | An atomic script completed without its output |
 | [atomic-script-conflicts-with-its-log](atomic-script-conflicts-with-its-log.md) | An atomic script that ran `ls -l` could never commit |
+| [atomic-script-fails-on-a-full-worker](atomic-script-fails-on-a-full-worker.md) | An atomic script was `FAILED` when its worker's disk was full |
 | [atomic-script-hangs-on-a-steps-daemon](atomic-script-hangs-on-a-steps-daemon.md) | An atomic script hung on a step's daemon |
 | [atomic-script-packs-its-output-empty](atomic-script-packs-its-output-empty.md) | An atomic script packed its output empty |
 | [atomic-script-that-exports-its-folder-reruns](atomic-script-that-exports-its-folder-reruns.md) | An atomic script that exported its folder ran again and again |
@@ -108,6 +110,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [caches-transaction-keeps-the-earlier-writer](caches-transaction-keeps-the-earlier-writer.md) | In `simplecache`'s transaction the writer that closed last could lose |
 | [caches-transaction-loses-its-own-updates](caches-transaction-loses-its-own-updates.md) | `simplecache`'s transaction lost its own updates |
 | [caches-transaction-overwrites-with-mode-create](caches-transaction-overwrites-with-mode-create.md) | `simplecache`'s transaction replaced a file in mode `create` |
+| [call-on-a-mount-gives-up-with-anothers](call-on-a-mount-gives-up-with-anothers.md) | A call on a mount gave up when an earlier one did |
 | [cancelled-arrays-fill-the-scheduler](cancelled-arrays-fill-the-scheduler.md) | Cancelled arrays filled the scheduler's memory |
 | [cancelling-array-on-full-disks-stops-scripts](cancelling-array-on-full-disks-stops-scripts.md) | Cancelling an array on full disks stopped all scripts |
 | [capital-m-means-months](capital-m-means-months.md) | `2M` was two months in a flag, and two minutes in a job's spec |
@@ -159,6 +162,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [confirmed-signal-is-never-delivered](confirmed-signal-is-never-delivered.md) | A signal that `scancel` had confirmed was never delivered |
 | [contended-open-gives-a-stale-descriptor](contended-open-gives-a-stale-descriptor.md) | A program that opened a file and wrote at once got `ESTALE`, if other mounts did so too |
 | [converted-lock-refuses-sound-writes](converted-lock-refuses-sound-writes.md) | A converted lock refused writes that undid nothing |
+| [coordinators-clock-ends-keys-and-links](coordinators-clock-ends-keys-and-links.md) | A coordinator's wrong clock ends S3 keys and links (open) |
 | [copied-cluster-folder-drives-original](copied-cluster-folder-drives-original.md) | A copy of a local cluster's folder drove the original |
 | [copied-output-taken-for-move](copied-output-taken-for-move.md) | A task failed for a move that it had not made, or that could lose nothing |
 | [copied-samples-fill-the-scheduler](copied-samples-fill-the-scheduler.md) | Copies of one task's record filled the scheduler with samples of keys |
@@ -225,7 +229,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [drained-datanodes-stop-a-cold-start](drained-datanodes-stop-a-cold-start.md) | Drained datanodes stopped a cold start |
 | [drained-machine-still-has-copies](drained-machine-still-has-copies.md) | `drain --host` said "stop it" of a machine that still had copies |
 | [draining-datanode-lets-snapshots-fill-the-disks](draining-datanode-lets-snapshots-fill-the-disks.md) | A drained datanode that still ran lifted the bound on a user's snapshots |
-| [dropped-file-in-a-cycle-can-go-unreported](dropped-file-in-a-cycle-can-go-unreported.md) | A dropped file in a reference cycle can go unreported (open) |
+| [dropped-file-in-a-cycle-can-go-unreported](dropped-file-in-a-cycle-can-go-unreported.md) | A dropped file in a reference cycle can go unreported |
 | [dropped-layer-publishes-half-a-file](dropped-layer-publishes-half-a-file.md) | A dropped subclass of `io`, or text file on a cache, published half a file |
 | [duplicates-put-off-failure-on-full-datanodes](duplicates-put-off-failure-on-full-datanodes.md) | On full datanodes a task with duplicates took 45 minutes to fail, not four |
 | [duplicates-use-up-retries](duplicates-use-up-retries.md) | Three seconds of full datanodes failed a sound job |
@@ -436,6 +440,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [joined-build-mismatch](joined-build-mismatch.md) | A process of another build could join a transaction, and fail after it had changed something |
 | [joined-chain-answers-with-old-reference](joined-chain-answers-with-old-reference.md) | Joining a running chain of jobs answered with an old reference |
 | [keep-going-output-is-not-its-real-path](keep-going-output-is-not-its-real-path.md) | With `keep_going`, `$PACTFS_OUT` is not its own real path |
+| [kernel-tells-a-blind-appends-size](kernel-tells-a-blind-appends-size.md) | The kernel can tell the size of a file that is appended to blindly (open) |
 | [killed-backup-jams-its-target-for-good](killed-backup-jams-its-target-for-good.md) | What a killed backup left could fill its target for good |
 | [killed-command-makes-job-stale](killed-command-makes-job-stale.md) | A job could never be up to date or resumed, if a task ended while a killed command's change was under way |
 | [killed-daemon-leaves-cut-output](killed-daemon-leaves-cut-output.md) | A job published a file that a killed daemon had only half written |
@@ -500,6 +505,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [lock-on-one-byte-lets-the-rest-be-reloaded](lock-on-one-byte-lets-the-rest-be-reloaded.md) | A lock on one byte lets the rest of its file be reloaded (open) |
 | [lockf-beside-a-flock-undoes-a-commands-write](lockf-beside-a-flock-undoes-a-commands-write.md) | An `fcntl` lock reloaded a file beneath an exclusive `flock` |
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none (open) |
+| [logs-reader-misses-its-own-mounts-rewrite](logs-reader-misses-its-own-mounts-rewrite.md) | A log's reader missed its own mount's rewrite |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
 | [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
@@ -624,7 +630,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [opener-swaps-one-threads-appends](opener-swaps-one-threads-appends.md) | An opener swaps one thread's appends (open) |
 | [opening-for-writing-bars-resume](opening-for-writing-bars-resume.md) | A job could not be resumed if a task had only opened for writing a file that another read through `data` |
 | [outcome-stays-open-through-failovers](outcome-stays-open-through-failovers.md) | A dead client's transaction stayed open for as long as failovers went on |
-| [outputs-files-keep-an-older-default-acl](outputs-files-keep-an-older-default-acl.md) | The files of a job's output keep an older default ACL (open) |
+| [outputs-files-keep-an-older-default-acl](outputs-files-keep-an-older-default-acl.md) | The files of a job's output keep an older default ACL |
 | [outputs-glob-skips-non-utf8-folder](outputs-glob-skips-non-utf8-folder.md) | A glob in `outputs` passed over a folder whose name was not UTF-8 |
 | [overlapping-backup-clears-an-unanswered-ones-mark](overlapping-backup-clears-an-unanswered-ones-mark.md) | A backup of the metadata removes the mark of an overlapping one that failed, which then frees a real one |
 | [overlapping-exports-publish-a-cut-file](overlapping-exports-publish-a-cut-file.md) | An export published the half-written draft of another |
@@ -1003,7 +1009,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
-| [spark-scans-disagree-about-an-insert](spark-scans-disagree-about-an-insert.md) | Two scans of one Spark query disagree about an insert (open) |
+| [spark-scans-disagree-about-an-insert](spark-scans-disagree-about-an-insert.md) | Two scans of one Spark query disagree about an insert |
 | [spark-table-is-empty-when-an-executors-mount-dies](spark-table-is-empty-when-an-executors-mount-dies.md) | Spark took a table for empty when an executor's mount had died |
 | [spark-test-clears-a-cache-under-its-reader](spark-test-clears-a-cache-under-its-reader.md) | A Spark test let a writer clear the cache under a slow reader |
 | [spent-allowance-bars-removals](spent-allowance-bars-removals.md) | On full namenodes a user who had kept trying could not remove his own files |
@@ -1075,7 +1081,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [tightened-root-refuses-every-restore](tightened-root-refuses-every-restore.md) | A root that had lost its sticky bit barred every restore |
 | [tracking-of-late-work-harms-sound-programs](tracking-of-late-work-harms-sound-programs.md) | Keeping track of a block's late work slowed or stopped sound programs |
 | [trailing-slash-replaces-file](trailing-slash-replaces-file.md) | Two moves to `/done/` destroyed the first file |
-| [transaction-commits-an-appends-wrong-position](transaction-commits-an-appends-wrong-position.md) | A transaction can commit a wrong position of an append (open) |
+| [transaction-commits-an-appends-wrong-position](transaction-commits-an-appends-wrong-position.md) | A transaction can commit a wrong position of an append |
 | [transactions-writes-have-early-times](transactions-writes-have-early-times.md) | What a mounted transaction writes has times from before its commit (open) |
 | [trial-file-outlives-power-cut](trial-file-outlives-power-cut.md) | A datanode that had been sick kept 1 MiB of its disk for good after a power cut |
 | [truncating-reader-gets-estale](truncating-reader-gets-estale.md) | A descriptor opened with `O_RDWR` and `O_TRUNC` could not read after another mount's rename |

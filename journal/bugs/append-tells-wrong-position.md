@@ -8,7 +8,7 @@
 
 **The rest is open**: another's append that commits in the 20 ms before ours is made, or before ours commits. The kernel chooses the position before it asks us, and nothing in an answer changes it. To put the bytes there would overwrite the other's.
 To hold the lease from `open` to `close`, or to refuse an append that is out of date, would end the promise that any number of mounts can append.
-[The same holds in a transaction](transaction-commits-an-appends-wrong-position.md).
+[A transaction no longer commits such a position](transaction-commits-an-appends-wrong-position.md).
 
 **Test.** `bugs/open/append-tells-wrong-position`.
 

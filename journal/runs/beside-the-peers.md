@@ -38,7 +38,7 @@ As far as we know ext4 makes that last search only when it has no journal, so we
 
 ## Beside the peers
 
-These had a release build, on a second machine, with `verify/peers/compare --block-kib 65536`. [The benchmarks](../../docs/benchmarks.md#this-version) show every timed run, and the `lone-streams` of that machine.
+These had a release build, on a second machine, with `verify/peers/compare --block-kib 65536`. `docs/benchmarks.md` at `f73af8af` shows every timed run, and the `lone-streams` of that machine.
 Spark's trials of the night took 14.8 s with its own code, 21.3 through `pipe` and 12.3 with two tasks a core. The bare night of those jobs took 4.75 s. Its trials of the sort took 2.43, 4.73 and 2.41 s.
 `meta` beside HDFS was stopped by our time limit after one pair.
 

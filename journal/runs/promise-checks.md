@@ -4,6 +4,102 @@ These are the runs behind [the list of promises](../../docs/internals/promise-li
 All were on one machine of 32 cores that was busy with builds and tests. *Load* is its load average over a minute, lowest and highest.
 Unless a note says so, no breach below was one that starvation explains.
 
+## After the last fixes for 0.8.0
+
+These had a `quick` build of `8a1b122b`, at a load of 45 to 168. The Python package was of `a47df4fc`, six commits older. Both seeds had their flags [below](#after-the-last-change-to-the-program), and `--fast-paths --gateways`. Each ran once.
+Neither found a loss or a wrong answer.
+
+| seed | length | result |
+|---|---|---|
+| 18201 | 30 min, 75 faults, 126,491 transactions | All 43 verdicts held. One PUT was refused as expired after [a jump of the coordinator's clock](../bugs/coordinators-clock-ends-keys-and-links.md), which the judge excuses. |
+| 18202 | 30 min, 97 faults, 90,939 transactions | **Broke `progress` 68 times, `queries` 22 times and `patches` once.** The other 40 held. |
+
+- **Two were [the interrupted retirement](../bugs/interrupted-change-of-namenodes.md)**, which is open: a stall of 184 s, and the command's failure. All nodes lost power while the dead nn3 was being retired, and a view formed 2 s after nn3 was started again.
+- **87 were a bug of the recorder's Python client.** Each is a request with no reply in 150 s, and they include all of `queries` and `patches`. That client was paused while it printed a long reply. With `PYTHONUNBUFFERED` set, Python then drops the rest of the line,
+  and the broken line ended the recorder's thread that reads replies. A program of one `print`, with no pactfs, does the same. 86 name that client. The read of `patches` names none, but began 0.3 s before the pause.
+  So the Python package was judged for only the first 15 minutes, and faults that hit that client afterwards tested nothing.
+  The client now writes through a buffer, which changes no judge or limit, and was read independently. The seed has not been run since.
+- **Two were stalls of 2.5 and 3.7 s under one fault, and seem to be the recorder's.** The probes that ended them were sent late, and answered in under 0.04 s. Meanwhile 23 and 30 other writes were acknowledged, and the view did not change.
+  The load was about 100. A probe that fails is not recorded, so one in between is not ruled out.
+
+A copy of that record, cut before its last reads, broke `durable`, `fresh` and `serializable`. The judge needs those reads to place the last writes. We read two of those cases: both writes were there, and neither reader's range overlapped them. The whole record holds all three.
+
+| also run | result |
+|---|---|
+| 14 acceptance checks | 13 passed, that of batch scripts in all 18 parts. `released-folders` found all of 0.7.0's files as they were after a clean stop, and then stopped at "cannot tell". So its resumed jobs and its crash were not reached. |
+| 50 scripts of open bugs | 48 showed their bug. `killed-step-under-timeout-writes-on` and `full-namenodes-refuse-a-removal` missed their race. |
+| 282 reproductions of mended bugs | 274 exited 0. The others are the first eight of [the table below](#acceptance-checks-and-older-reproductions), which are out of date. |
+
+## Before the last fixes for 0.8.0
+
+These had a `quick` build of `e3b0942d`, at a load of 50 to 270. The flags of the two seeds are those [below](#after-the-last-change-to-the-program).
+
+| seed | length | result |
+|---|---|---|
+| 18201 | 30 min, 71 faults, 142,154 transactions | **Broke `upgrade`**, by the judge's fault: it still expected format 7. The other 36 verdicts held. |
+| 18202 | 30 min, 149 faults, 109,367 transactions | **Broke `progress`, `waits` and `scripts`.** The other 34 held. |
+| 19011, as 18201 with `--fast-paths --gateways` | 18 min, 64 faults, 70,880 transactions | All 43 held. |
+| 19012, as 18202 with the same | 18 min, 94 faults, 65,138 transactions | All 43 held. |
+| 19013, with those two and only corrupt datanodes and jumps of the coordinator's clock | 2.6 min, 24 faults | **Broke `links`**: [a wrong clock ends them](../bugs/coordinators-clock-ends-keys-and-links.md), which is open. The judge now excuses the refusals. |
+| 19002, with only changes of namenodes, and kills and jumps of the coordinator | 3 min, 22 faults | **Broke `progress` and `waits`**, as 18202 did. |
+| 19001 and three runs of seed 19005, to try the new loads and to count | 1 to 2 min each | held |
+
+No breach is put down to load.
+
+- **`progress`, five times.** All came from two [interrupted retirements](../bugs/interrupted-change-of-namenodes.md), which is open: two stalls of about 185 s, the two commands, and a race between mounts that lay within the second.
+- **`waits`, twice.** In those outages a call on a mount [gave up with an earlier one](../bugs/call-on-a-mount-gives-up-with-anothers.md). That is mended.
+- **`scripts`, once.** An atomic script [failed for its worker's full disk](../bugs/atomic-script-fails-on-a-full-worker.md). That is mended.
+
+With both mends, seed 19002 met the same outage, and broke only `progress`. The checker wrote them, so they have had no independent check.
+
+### What the recorder reaches of 0.8.0
+
+We counted in a scratch build, over two minutes of faults each. Both runs were of seed 19005.
+
+| | `--disks` | `--racks --streams --fast-paths --gateways` | judged by |
+|---|---|---|---|
+| answers from leased folders; commits that waited for a recall | 7,847; 628 | 113,223; 585 | `leases` |
+| queries that a member answered | 26,880 | 30,995 | `queries`, `leases` |
+| commits of patches; of those, with 64 ranges or more | 1,679; 0 | 1,240; 18 | `serializable`, `patches` |
+| folds; steps before a last one; steps that gathered | 10; 0; 0 | 13; 5; 4 | the same |
+| pieces that datanodes passed on to readers; parts that they took from each other | 5,937; 0 | 0; 5,367 | `bytes` |
+| keyed sums | 114,242 | 87,228 | `bytes`, `repair` |
+| creates whose answer a mount foretold, in two shorter runs | 0 | 695 | `unpacked` |
+
+So the old load reached leases, members, small patches and routes, but no fold of several steps, no deferred create and no gateway. It excused every conflict of a mounted append, and never kept a file open to write on two mounts.
+The two long seeds judged 5,270 tries of rights under an ACL. Neither corrupted a datanode's bytes this time; seed 19013 did ten times, and all 506 copies that `fsck` found were mended.
+
+Each new judge has unit tests on doctored records. These bugs were planted too:
+
+| planted bug | found as |
+|---|---|
+| 42, a holder that outstays its term | `leases`. Our first watcher **missed** it: one look that waited for the cluster kept the others from the cache. |
+| 43, a fold that ends early | `patches` |
+| 44, a condition that is not validated | `objects` |
+| A gateway ignores a link's pin. | `links`, as a refusal by the coordinator |
+| A member does not wait to catch up. | `limits`, by a scheduler's stale read |
+| A member does not confirm its view. | **missed** in 1.6 min |
+| both of those | `leases`, `waits` and `jobs` |
+
+`queries` itself found none of the last three. Its windows are too short for a recorder in Python, so members rest mostly on the simulator.
+
+### Acceptance checks and older reproductions
+
+Of the 14 acceptance checks 13 passed, that of batch scripts with Toil, Snakemake and Cromwell. `released-folders` stops where it submits a job of 0.7.0 again, which 0.8.0 refuses as "cannot tell". A copy that expects that refusal passed.
+
+Of 282 reproductions of mended bugs, 272 exited 0. None of the other ten is a regression.
+
+| script | why not | a changed copy, or another try |
+|---|---|---|
+| `open-file-stays-stale`, `mapping-stays-stale` | A reader keeps its version, as it did in 0.7.0. | |
+| `fsspec-commit-publishes-half-a-file`, `python-run-commits-without-a-file` | A commit refuses an open file, as it did in 0.7.0. | |
+| `ctrl-c-swallows-later-writes` | `start_transaction` is refused. | Its other three ways passed. |
+| `spark-failed-save-as-table-loses-table` | `saveAsTable` no longer overwrites. | The table is kept. |
+| `spark-overwrites-of-new-partition-add-up` | It lacks `manageFilesourcePartitions=false`. | passed with it |
+| `damaged-sort-spill-is-published` | A sort has more memory, so nothing was spilled. | passed with `--memory 512MiB` |
+| `snakemake-chmod-undoes-other-rule` | Snakemake was not on our `PATH`. | passed, unchanged |
+| `one-users-tasks-abort-each-other` | Its 300 s ran out at a load of 170, with 282 of 300 tasks done and none aborted. | passed in 165 s, allowed 550 |
+
 ## After the last fixes for 0.7.0
 
 These had a debug build of `21fcb935`. One change to scripts was undone afterwards, and Spark's connector changed.
