@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>pactfs</groupId>
   <artifactId>pactfs-spark</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <description>A commit protocol for Spark whose job commit is one pactfs transaction</description>
 
   <properties>

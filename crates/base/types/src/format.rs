@@ -84,10 +84,10 @@ pub struct Formats {
 
 impl Formats {
     /// The formats that this program reads and writes on a disk.
-    pub const KNOWN: Self = Self { oldest: Format::FIRST, newest: Format(8) };
+    pub const KNOWN: Self = Self { oldest: Format::FIRST, newest: Format(9) };
 
     /// The formats that this program speaks to its peers. For a rolling upgrade, a release speaks its predecessor's too.
-    pub const SPOKEN: Self = Self { oldest: Format(8), ..Self::KNOWN };
+    pub const SPOKEN: Self = Self { oldest: Format(9), ..Self::KNOWN };
 
     pub fn contains(self, format: Format) -> bool {
         (self.oldest..=self.newest).contains(&format)
