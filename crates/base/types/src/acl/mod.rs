@@ -5,7 +5,8 @@
 //! As on Linux, three entries of an access ACL are the mode's three digits: the owner's, the *mask* and everybody else's. The
 //! mask is the most that any other entry gives. So `chmod` needs to know nothing of ACLs, but the middle digit is no longer what
 //! the file's group may do. After `chmod 600 f; setfacl -m u:bob:rw f` the mode reads 660, and the group may do nothing.
-//! Whoever judges by a mode alone, or copies one to where no ACL can go, must use [`Acls::plain_mode`].
+//! Whoever judges by a mode alone must use [`Acls::plain_mode`]. Whoever makes a copy that cannot have its original's group and
+//! ACL must use [`Permissions::mode_of_copy`].
 
 mod xattr;
 
@@ -119,6 +120,22 @@ impl Permissions<'_> {
     /// See [`Acls::plain_mode`].
     pub fn plain_mode(self) -> u16 {
         self.acls.plain_mode(self.mode)
+    }
+
+    /// The mode for a copy of this that has `group` and `acls`, such as those that its folder gives it. With that mode the copy
+    /// lets in nobody whom this keeps out, the two owners apart. `None` stands for a group that is not known.
+    ///
+    /// The middle digit means other people once the group or the ACL differs. Then all get only what this gives to everybody.
+    pub fn mode_of_copy(self, group: Option<&str>, acls: &Acls) -> u16 {
+        let (has_same_group, plain) = (group == Some(self.group), self.plain_mode());
+        if has_same_group && acls.beyond_mode() == self.acls.beyond_mode() {
+            self.mode
+        } else if has_same_group && !acls.extend_mode() {
+            plain
+        } else {
+            let everybodys = plain >> 3 & plain & 0o7;
+            plain & !0o77 | everybodys << 3 | everybodys
+        }
     }
 }
 
@@ -398,6 +415,27 @@ mod tests {
             });
             for less in narrowed.iter().chain([&plain]) {
                 assert!(allows(acl, user, access) || !allows(less, user, access), "{acl} to {less}, for {user:?}");
+            }
+        });
+    }
+
+    #[test]
+    fn nobody_gains_by_a_copy_whatever_group_and_acl_it_gets() {
+        let inherited = |whom, rights| Acl { mask: Some(7), named: [(whom, rights)].into(), ..Acl::of_mode(0o770) };
+        let others =
+            [None, Some(inherited(Named::Group("x".into()), 7)), Some(inherited(Named::User("bob".into()), 0))];
+        let others = others.map(|acl| Acls::new(acl, None));
+        for_each_case(|acl, user, access| {
+            for own in [&Acls::new(Some(acl.clone()), None), &Acls::NONE] {
+                let original = Permissions { owner: "ada", group: "own", mode: acl.mode(), acls: own };
+                assert_eq!(original.mode_of_copy(Some("own"), own), original.mode);
+                if original.allow(user, access) {
+                    continue;
+                }
+                for (group, acls) in others.iter().chain([own]).flat_map(|acls| [("own", acls), ("y", acls)]) {
+                    let copy = Permissions { group, mode: original.mode_of_copy(Some(group), acls), acls, ..original };
+                    assert!(!copy.allow(user, access), "{original:?} to {copy:?}, for {user:?}");
+                }
             }
         });
     }
