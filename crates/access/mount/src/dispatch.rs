@@ -133,6 +133,7 @@ macro_rules! requests {
         fn $name(&self, request: &Request, $($parameter: $type,)* mut $reply: $reply_type) {
             let (kernel, interrupts) = (self.kernel.clone(), self.interrupts.clone());
             let ($call, id) = (Call::of(request), request.request_id());
+            self.tree.trouble.changes.note_request(stringify!($name), $call.thread);
             $(let $copied = $copied.to_owned();)*
             self.serve(async move {
                 interrupts.lock().insert(id, $call.interrupt.clone());

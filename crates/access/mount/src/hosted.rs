@@ -55,6 +55,10 @@ impl HostedMount {
         _ = self.served.tree.log_copies.room.set((folder, bytes_max));
     }
 
+    pub fn oversight(&self) -> crate::Oversight {
+        crate::Oversight(Arc::downgrade(&self.served.tree))
+    }
+
     pub fn take_log_copies(&self) -> Vec<crate::log_copies::LogCopy> {
         self.served.tree.log_copies.take()
     }

@@ -20,6 +20,7 @@
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
+//! | `oversight` | what a worker asks of a script's mount, for each step |
 //! | `trouble` | calls that have failed through no fault of their program's |
 
 mod acls;
@@ -61,6 +62,7 @@ mod nodes;
 mod open_file;
 mod opener;
 mod opening;
+mod oversight;
 mod own_folders;
 mod page_notes;
 mod pages;
@@ -102,6 +104,7 @@ pub use crate::hosted::HostedMount;
 pub use crate::isolation::{bind_mount, isolate_mounts};
 pub use crate::log_copies::LogCopy;
 pub use crate::logs::LOG_FLAGS;
+pub use crate::oversight::Oversight;
 pub use crate::session::Mount;
 
 /// What an everyday mount may remember.

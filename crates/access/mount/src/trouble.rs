@@ -19,11 +19,15 @@ pub struct Trouble {
     pub first: SetOnce<Error>,
     /// The first that another try might not meet, such as an outage or a lost lock.
     pub interruption: SetOnce<Error>,
+    /// How many there have been, with the lost writes, and the last.
+    pub tally: parking_lot::Mutex<(u64, String)>,
+    pub changes: crate::oversight::ChangeListener,
 }
 
 impl Trouble {
     /// For writes that were accepted, and will never commit.
     pub fn note_loss(&self, errno: Errno, what: &str) {
+        self.count(what);
         if errno == Errno::EIO {
             _ = self.interruption.set(Error::unavailable(what));
         }
@@ -41,8 +45,14 @@ impl Trouble {
         answer.or_else(move |(errno, cause)| self.note(tenants, request, errno, cause).map(move |()| Err(errno)))
     }
 
+    fn count(&self, what: &str) {
+        let mut tally = self.tally.lock();
+        *tally = (tally.0 + 1, what.to_owned());
+    }
+
     async fn note(&self, tenants: &Tenants, request: &str, errno: Errno, cause: Option<Error>) {
         if let Some(error) = trouble_of(request, errno, cause) {
+            self.count(&error.message);
             if !matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Corrupt | ErrorKind::Invalid) {
                 _ = self.interruption.set(error.clone());
             }

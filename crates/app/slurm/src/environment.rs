@@ -18,6 +18,24 @@ pub const JOBS_EXPORT_VARIABLE: &str = "PACTFS_JOB_EXPORT";
 /// Tells `srun` that the job which its variables describe is on another machine. A job that is submitted does not inherit it.
 pub const ALLOCATION_VARIABLE: &str = "SLURM_JOB_IS_REMOTE";
 
+/// After `SLURM_`, these begin the names of the variables that describe a job or a step.
+const DESCRIBING: &str = "ARRAY_ CPUS_ GPUS JOB LOCALID MEM_PER_ NNODES NODE NPROCS NTASKS PROCID RESTART_ STEP TASK";
+/// These describe a job's worker and its account.
+const WORKERS_VARIABLES: [&str; 7] = ["HOME", "TMPDIR", "USER", "LOGNAME", "PWD", "HOSTNAME", "CUDA_VISIBLE_DEVICES"];
+
+/// Another job must not inherit such a variable.
+pub fn describes_job(name: &OsStr) -> bool {
+    let rest = name.as_encoded_bytes().strip_prefix(b"SLURM_");
+    rest.is_some_and(|rest| DESCRIBING.split(' ').any(|start| rest.starts_with(start.as_bytes())))
+}
+
+/// Whether a step from a login node gets this variable from its job. It gets every other from its caller.
+pub fn is_jobs_own(name: &OsStr) -> bool {
+    describes_job(name)
+        || WORKERS_VARIABLES.iter().any(|it| name == *it)
+        || ["PACTFS_", "SLURMD_", "SLURM_SUBMIT_", "SLURM_CLUSTER_"].iter().any(|start| starts_with(name, start))
+}
+
 pub fn variable<T: FromStr>(name: &str) -> Option<T> {
     std::env::var(name).ok()?.parse().ok()
 }

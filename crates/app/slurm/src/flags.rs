@@ -38,7 +38,10 @@ pub fn parse<T: Parser>(words: &[OsString]) -> Result<T> {
         (ErrorKind::DisplayHelp, _) => anyhow!(Answered(error.to_string())),
         (ErrorKind::DisplayVersion, _) => anyhow!(Answered(version())),
         (ErrorKind::UnknownArgument, Some(flag)) => {
-            anyhow!("{flag} is not supported by pactfs; leave it out. `{name} --help` lists what is")
+            // Without the flag a command may do something else, and succeed. So we never advise just to drop one.
+            let is_input = name == "srun" && ["-i", "--input"].contains(&&*flag.to_string());
+            let advice = if is_input { "redirect the command's stdin instead, as with `< /dev/null`. " } else { "" };
+            anyhow!("{flag} is not supported by pactfs; {advice}`{name} --help` lists what is")
         }
         _ => anyhow!("{}", error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ")),
     })

@@ -8,14 +8,15 @@ use clap::Parser;
 use nix::sys::signal::Signal::{SIGHUP, SIGTERM};
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
+use pactfs_job_api::scripts::ALLOCATION_ARGUMENT;
 use tokio::process::Command;
 
 use crate::environment::ALLOCATION_VARIABLE;
 use crate::login::Login;
-use crate::step::code_of;
+use crate::step::{code_for, code_of};
 use crate::submission::{JobFlags, Submission, needs};
 use crate::terminal::Start;
-use crate::terminal::session::{Session, Signals};
+use crate::terminal::session::{Outcome, Session, Signals};
 
 /// Hold cores on a worker while a command runs here. Each srun within that command uses them
 #[derive(Parser)]
@@ -39,36 +40,38 @@ pub async fn run(mut flags: Flags, login: &dyn Login) -> Result<u8> {
         flags.command.push(std::env::var_os("SHELL").unwrap_or("/bin/sh".into()));
     }
     let mut job = Submission::new(&flags.job, "interactive")?.interactive(&flags.command);
-    // Each step enters the folder from which it is started.
-    let folder = std::mem::replace(&mut job.spec.folder, "/".into());
+    job.body.arguments = vec![ALLOCATION_ARGUMENT.into()];
+    let folder = job.spec.folder.clone();
     let mut signals = Signals::catch()?;
     let (client, id) = job.submit(&flags.job, login, "Unable to allocate resources").await?;
-    let session = Session::with_job(client, id, Start { command: vec!["/bin/cat".into()], ..Start::default() });
+    let session = Session::with_job(client, id, Start::default());
     let say = |text: String| (!flags.job.quiet).then(|| login.note(&text));
     let mut ending = pin!(async {
-        let outcome = session.outcome().await;
-        let note = outcome.map_or_else(|error| Some(format!("error: {error:#}")), |outcome| outcome.note);
+        let failed = |error| Outcome { code: code_for(&error), note: Some(format!("error: {error:#}")) };
+        let Outcome { code, note } = session.outcome(false).await.unwrap_or_else(failed);
         note.inspect(|note| login.note(note));
+        code
     });
     tokio::select! {
         biased;
-        () = &mut ending => return Ok(1),
-        () = session.begun(&mut signals, login, flags.job.quiet) => say(format!("Granted job allocation {id}")),
+        _ = &mut ending => return Ok(1),
+        _ = session.begun(&mut signals, login, flags.job.quiet) => say(format!("Granted job allocation {id}")),
     };
     // The command goes on if the job is ended under it.
     let (mut working, mut is_held) = (pin!(work(&flags, folder, &session, &mut signals)), true);
     let worked = loop {
         tokio::select! {
             worked = &mut working => break worked,
-            () = &mut ending, if is_held => is_held = false,
+            _ = &mut ending, if is_held => is_held = false,
         }
     };
     if is_held {
         say(format!("Relinquishing job allocation {id}"));
-        tokio::select! {
-            () = &mut ending => {}
-            () = session.close_stdin() => ending.await,
-        }
+        let code = *worked.as_ref().unwrap_or(&1);
+        session.give_up(code);
+        // The worker may know that some of the steps' work was not saved.
+        let jobs_code = ending.await;
+        return worked.map(|code| if code == 0 { jobs_code } else { code });
     }
     worked
 }

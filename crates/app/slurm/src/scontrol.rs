@@ -117,7 +117,7 @@ async fn update(words: &[String], login: &dyn Login) -> Result<()> {
         }
     }
     let (ids, limit) = ids.zip(limit).context("write `scontrol update JobId=ID TimeLimit=TIME`")?;
-    let Some(change) = limit.strip_prefix(['+', '-']).filter(|_| limit != "-1") else {
+    let Some(change) = limit.strip_prefix(['+', '-']) else {
         return act(&[ids], ScriptAction::Limit(duration::parse_limit(&limit).context("TimeLimit")?), login).await;
     };
     let change = duration::parse_limit(change).context("TimeLimit")?.unwrap_or_default();

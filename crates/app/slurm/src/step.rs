@@ -1,17 +1,71 @@
 //! What every step has, whether `srun` starts it within a script or from a login node.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{Seek, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::{env, io};
 
+use anyhow::Result;
 use pactfs_job_api::scripts::STEPS_VARIABLE;
+use pactfs_types::{Error, ErrorKind};
+use pactfs_worker::{BegunStep, RunLink};
 
 use crate::environment::variable;
 
 /// Its exit code then.
 pub const CANNOT_START: u8 = 2;
+const OUTCOME_UNKNOWN: u8 = 3;
+const CARRIED_FLAG: &str = "--carried-step";
+
+/// What a terminal's far end tells the `srun` that it starts. The step's files and folder have been seen to.
+#[derive(Clone, Copy)]
+pub struct Carried {
+    pub step: u64,
+    /// Whether the streams of that `srun` are a terminal, whose session it leads.
+    pub has_pty: bool,
+    /// Whether a transaction commits if it exits 0.
+    pub decides_commit: bool,
+}
+
+/// The worker's word on whether a step's work is saved.
+#[derive(Default)]
+pub struct Verdict(Option<BegunStep>);
+
+impl Carried {
+    pub fn words(self) -> [String; 4] {
+        [CARRIED_FLAG.into(), self.step.to_string(), self.has_pty.to_string(), self.decides_commit.to_string()]
+    }
+
+    /// Also gives the words that follow its own.
+    pub fn from_words(words: &[OsString]) -> Option<(Self, &[OsString])> {
+        let [flag, step, has_pty, decides_commit, rest @ ..] = words else { return None };
+        let step = step.to_str().filter(|_| flag == CARRIED_FLAG)?.parse().ok()?;
+        Some((Self { step, has_pty: has_pty == "true", decides_commit: decides_commit == "true" }, rest))
+    }
+}
+
+impl Verdict {
+    /// Call it before the command starts.
+    pub async fn ask_later(is_from_login_node: bool) -> Result<Self> {
+        let Some(link) = RunLink::from_env() else { return Ok(Self(None)) };
+        Ok(Self(Some(link.begin_step(is_from_login_node).await?)))
+    }
+
+    /// Gives the command's `code` back, unless the worker knows better.
+    pub async fn on(self, code: u8) -> Result<u8> {
+        if let Some(step) = self.0 {
+            step.end(code == 0).await?;
+        }
+        Ok(code)
+    }
+}
+
+/// The exit code of an `srun` that has met this error.
+pub fn code_for(error: &anyhow::Error) -> u8 {
+    if matches!(error.downcast_ref(), Some(Error { kind: ErrorKind::Unknown, .. })) { OUTCOME_UNKNOWN } else { 1 }
+}
 
 /// As a shell reports it.
 pub fn code_of(status: ExitStatus) -> u8 {

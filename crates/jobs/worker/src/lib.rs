@@ -93,12 +93,12 @@ use crate::restart::retiring::Retirement;
 use crate::supervisor::pool::SupervisorPool;
 use crate::work_directory::WorkDirectory;
 
-pub use crate::batch::link::{LentTransactions, RunLink};
+pub use crate::batch::link::{BegunStep, LentTransactions, RunLink};
 pub use crate::config::WorkerConfig;
 pub use crate::reporting::heartbeat::HeartbeatSide;
 pub use crate::restart::adopting::Takeover;
 pub use crate::script::{Script, ScriptInput, ScriptOutput};
-pub use crate::supervisor::descendants::Descendants;
+pub use crate::supervisor::descendants::{Descendants, SessionMember};
 pub use crate::supervisor::launch::{MOUNT_VARIABLE, mount_variables, restore_withheld};
 pub use crate::supervisor::{WAITING_NAME, become_supervisor_if_asked};
 

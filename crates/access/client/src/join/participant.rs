@@ -35,7 +35,7 @@ pub struct Participant {
 enum OwnerLocation {
     Elsewhere(Arc<SocketPool>),
     /// We run a courier's command for it.
-    Here(Arc<JoinService>),
+    Here(Arc<JoinService>, Option<i32>),
 }
 
 struct SocketPool {
@@ -54,8 +54,8 @@ impl Participant {
         Self { owner: OwnerLocation::Elsewhere(Arc::new(pool)), at: None }
     }
 
-    pub(super) fn within(service: Arc<JoinService>) -> Self {
-        Self { owner: OwnerLocation::Here(service), at: None }
+    pub(super) fn within(service: Arc<JoinService>, courier: Option<i32>) -> Self {
+        Self { owner: OwnerLocation::Here(service, courier), at: None }
     }
 
     pub fn at(&self, snapshot: &str) -> Self {
@@ -81,7 +81,7 @@ impl Participant {
         };
         match &self.owner {
             OwnerLocation::Elsewhere(pool) => pool.description.get_or_try_init(asking).await.copied(),
-            OwnerLocation::Here(service) => Ok((service.describe(), service.may_stream())),
+            OwnerLocation::Here(service, _) => Ok((service.describe(), service.may_stream())),
         }
     }
 
@@ -151,8 +151,11 @@ impl Participant {
                     answer.map_err(|error| Error::expired(format!("{ended} ({}: {error})", pool.socket.display())))?;
                 Ok((response?, body))
             }
-            OwnerLocation::Here(service) => {
+            OwnerLocation::Here(service, courier) => {
                 let may_write = request.action.may_write();
+                if may_write {
+                    service.note_change_by(*courier);
+                }
                 let answer = service.act(request, concatenate(body.to_vec())).await;
                 if may_write {
                     service.settlers.settle_for(None).await;

@@ -39,6 +39,8 @@ pub struct JoinService {
     pub doom: SetOnce<Error>,
     /// The first read that met lost or damaged bytes.
     pub failed_read: SetOnce<Error>,
+    /// It is told of each process that may be about to write.
+    pub on_change: std::sync::OnceLock<Box<dyn Fn(u32) + Send + Sync>>,
     /// A transaction for each named snapshot being read, so that a name cannot change its meaning in mid-file.
     snapshots: Mutex<BTreeMap<String, Arc<OwnedTxn>>>,
     activity: Mutex<ParticipantActivity>,
@@ -94,9 +96,16 @@ impl JoinService {
             sources: Sources::default(),
             doom: SetOnce::new(),
             failed_read: SetOnce::new(),
+            on_change: std::sync::OnceLock::new(),
             snapshots: Mutex::default(),
             activity: Mutex::default(),
             missed_snapshots: Mutex::default(),
+        }
+    }
+
+    pub fn note_change_by(&self, process: Option<i32>) {
+        if let Some((listener, process)) = self.on_change.get().zip(process) {
+            listener(process as u32);
         }
     }
 

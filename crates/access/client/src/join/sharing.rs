@@ -88,6 +88,11 @@ impl Sharing {
         self.service.doom.get().map_or_else(|| self.service.unfinished.check(), |why| Err(why.clone()))
     }
 
+    /// Has `listener` called with each participant's process that may be about to write.
+    pub fn on_change(&self, listener: impl Fn(u32) + Send + Sync + 'static) {
+        _ = self.service.on_change.set(Box::new(listener));
+    }
+
     /// Resolves once a participant has [doomed](crate::Files::doom) the transaction.
     pub async fn doomed(&self) -> Error {
         self.service.doom.wait().await.clone()
@@ -147,7 +152,7 @@ async fn serve(
         if let Some(commands) = &*commands
             && let Some(_room) = service.budget.room_for_command(service.describe().block_bytes)
         {
-            commands(courier, Participant::within(service.clone())).await;
+            commands(courier, Participant::within(service.clone(), process)).await;
         }
         return Ok(());
     }
@@ -164,6 +169,9 @@ async fn serve(
         }
         let rooms = (service.budget.room_for_answer(&request.action).await, request_room);
         let may_write = request.action.may_write();
+        if may_write {
+            service.note_change_by(process);
+        }
         let (response, body) = match service.act(request, body).await {
             Some(Ok((response, body))) => (Ok(response), body),
             Some(Err(error)) => (Err(error), Vec::new()),

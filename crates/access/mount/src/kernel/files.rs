@@ -95,6 +95,7 @@ impl KernelRequests {
     }
 
     pub async fn open(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> Result<(FileHandle, Opened)> {
+        self.tree.trouble.changes.note_open(flags.0, request.thread);
         if is_past(ino.0) {
             return Ok((self.open_past(request, ino, flags).await?, Opened::As(OPENED | FopenFlags::FOPEN_NOFLUSH)));
         }

@@ -23,6 +23,7 @@ use crate::syntax::array;
 pub async fn run(typed: &[OsString], login: &dyn Login) -> Result<u8> {
     let script = script_named_by(&parse(typed)?)?;
     let flags = Flags::gather(script::directives(&script)?, &Environment::from_iter(std::env::vars_os()), typed)?;
+    script::check_none_is_ignored(&script)?;
     if !flags.ignore_pbs {
         script::check_has_no_foreign_directive(&script)?;
     }

@@ -45,6 +45,38 @@ fn head(script: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
     script.split(|&byte| byte == b'\n').take_while(is_comment).zip(1..)
 }
 
+/// Slurm ignores its own directives in such places, but one of ours may be all that makes a script atomic.
+pub fn check_none_is_ignored(script: &[u8]) -> Result<()> {
+    let obeyed = Vec::from_iter(head(script).filter(|(text, _)| text.starts_with(b"#PACTFS")).map(|(_, line)| line));
+    let mut closing: Option<&[u8]> = None;
+    for (text, line) in script.split(|&byte| byte == b'\n').zip(1..) {
+        // A here-document may be another script, which this one submits.
+        if let Some(word) = closing {
+            closing = Some(word).filter(|&word| text.trim_ascii() != word);
+            continue;
+        }
+        let flags = text.trim_ascii_start().strip_prefix(b"#PACTFS");
+        if flags.is_some_and(|flags| flags.trim_ascii_start().starts_with(b"-")) && obeyed.binary_search(&line).is_err()
+        {
+            bail!(
+                "line {line}: this #PACTFS line would be ignored; put it before the first command with no indent, \
+                 or begin it with ## to switch it off"
+            );
+        }
+        closing = here_documents_end(text);
+    }
+    Ok(())
+}
+
+/// The word after `<<`, if the line has one.
+fn here_documents_end(text: &[u8]) -> Option<&[u8]> {
+    let at = text.windows(2).position(|pair| pair == b"<<").filter(|_| !text.trim_ascii_start().starts_with(b"#"))?;
+    let rest = &text[at + 2..];
+    let rest = &rest[rest.iter().position(|byte| !b"- \t'\"\\".contains(byte))?..];
+    let word = rest.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_').next()?;
+    word.first().is_some_and(|first| !first.is_ascii_digit()).then_some(word)
+}
+
 pub fn directives(script: &[u8]) -> Result<Vec<Directive>> {
     let mut directives = Vec::new();
     for (text, line) in head(script) {
@@ -82,6 +114,17 @@ mod tests {
         let found = directives(SCRIPT.as_bytes()).unwrap();
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.line)), [2, 6]);
         assert_eq!(Vec::from_iter(found.into_iter().flat_map(|it| it.words)), ["-J", "a #b", "--atomic"]);
+    }
+
+    #[test]
+    fn a_directive_of_ours_is_never_ignored() {
+        for ignored in [" #PACTFS --atomic", "set -e\n#PACTFS --atomic", "cat <<END\nEND\n\t#PACTFS -c 2"] {
+            let refusal = check_none_is_ignored(format!("#!/bin/sh\n{ignored}\n").as_bytes()).unwrap_err().to_string();
+            assert!(refusal.starts_with(&format!("line {}: ", 1 + ignored.lines().count())), "{refusal}");
+        }
+        for sound in ["##PACTFS --atomic", "true\n#PACTFS is a comment", "sbatch <<-'END'\n#PACTFS --atomic\n\tEND"] {
+            check_none_is_ignored(format!("{SCRIPT}{sound}\n").as_bytes()).unwrap();
+        }
     }
 
     #[test]

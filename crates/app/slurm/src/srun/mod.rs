@@ -1,22 +1,26 @@
 //! `srun`: one task. Within a job each call is a *step*, with a number and streams of its own. `remote` has the calls from outside.
+//!
+//! Every step is run by [`run_step`], on its worker. A call from outside only has its streams [carried](crate::terminal) to one there.
 
 mod cores;
 mod reaper;
 mod relay;
+mod remains;
 mod remote;
 mod step_flags;
 mod witness;
 
-use std::env;
 use std::ffi::OsString;
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Parser};
-use pactfs_job_api::scripts::{ArrayTask, SERVE_TERMINAL_FLAG, ScriptId, ScriptSpec, ScriptStatus};
+use pactfs_job_api::scripts::{ArrayTask, SERVE_TERMINAL_FLAG, ScriptId, ScriptRef, ScriptSpec, ScriptStatus};
 use rustix::fs::Access;
 
 use self::cores::HeldCores;
@@ -24,7 +28,7 @@ use self::step_flags::StepFlags;
 use crate::environment::{ALLOCATION_VARIABLE, EXPORT_VARIABLE, Environment, exported_to_step, starts_with, variable};
 use crate::flags::{one_node, parse, positive};
 use crate::login::Login;
-use crate::step::{CANNOT_START, next_step, step_variables};
+use crate::step::{CANNOT_START, Carried, Verdict, next_step, step_variables};
 use crate::syntax::{gres, memory};
 use crate::terminal::far_end;
 
@@ -32,7 +36,7 @@ use crate::terminal::far_end;
 const REFUSED_VARIABLES: [&str; 5] =
     ["SLURM_LABELIO", "SLURM_STDINMODE", "SLURM_REMOTE_CWD", "SLURM_TASK_PROLOG", "SLURM_TASK_EPILOG"];
 
-/// Run one task within a batch script
+/// Run one task within a job
 #[derive(Parser)]
 #[command(name = "srun", after_help = "Example:\n  srun -n1 --cpus-per-task=4 samtools sort -@4 -o out.bam in.bam")]
 pub struct Flags {
@@ -68,6 +72,16 @@ pub struct Flags {
     job_name: String,
     #[arg(long, hide = true, value_parser = ["1"])]
     ntasks_per_node: Option<String>,
+    // These must be the job's.
+    #[arg(short = 'w', long, hide = true)]
+    nodelist: Option<String>,
+    #[arg(short, long, hide = true)]
+    partition: Option<String>,
+    // These are only recorded, and only for a job.
+    #[arg(short = 'A', long, hide = true)]
+    account: Option<String>,
+    #[arg(long, hide = true, allow_hyphen_values = true)]
+    comment: Option<String>,
     #[arg(short = 'Q', long, hide = true)]
     quiet: bool,
     #[arg(short, long, hide = true, action = ArgAction::Count)]
@@ -84,19 +98,41 @@ pub async fn run(words: &[OsString], login: &dyn Login) -> Result<u8> {
     {
         return far_end::serve(number.to_string_lossy().parse()?, login).await;
     }
-    if let Some(job) = variable("SLURM_JOB_ID").map(ScriptId).filter(|_| env::var_os(ALLOCATION_VARIABLE).is_none()) {
-        let flags: Flags = parse(words)?;
-        if flags.step.jobid.is_none_or(|named| named == job.into()) {
-            return run_step(flags, job, login);
-        }
+    let own_job = variable("SLURM_JOB_ID").map(ScriptId);
+    if let Some(((carried, words), job)) = Carried::from_words(words).zip(own_job) {
+        return run_step(parse(words)?, job, Some(carried), login);
     }
-    remote::run(parse(words)?, login).await
+    // A step has the same flags wherever it is started, and a job has others.
+    let flags = match parse::<Flags>(words) {
+        Ok(flags) if own_job.is_some() || flags.step.jobid.is_some() => flags,
+        Err(error) if own_job.is_some() => return Err(error),
+        as_step => match (parse::<remote::Flags>(words)?, as_step) {
+            (flags, Err(error)) if flags.names_job() => return Err(error.context("with --jobid it is a step")),
+            (flags, _) => return remote::submit(flags, login).await,
+        },
+    };
+    let named = flags.step.jobid.or(own_job.map(ScriptRef::from)).expect("one was found above");
+    match own_job.filter(|&job| named == job.into() && env::var_os(ALLOCATION_VARIABLE).is_none()) {
+        Some(job) => {
+            let verdict = Verdict::ask_later(false).await?;
+            verdict.on(run_step(flags, job, None, login)?).await
+        }
+        None => remote::attach(&flags, words, named, login).await,
+    }
 }
 
-fn run_step(flags: Flags, job: ScriptId, login: &dyn Login) -> Result<u8> {
-    let [program, arguments @ ..] = &flags.command[..] else { bail!("no command was given") };
+/// This process must have one thread.
+fn run_step(mut flags: Flags, job: ScriptId, carried: Option<Carried>, login: &dyn Login) -> Result<u8> {
     flags.check()?;
-    let step = next_step().context("cannot number this step")?;
+    let step = carried.map_or_else(next_step, |carried| Ok(carried.step)).context("cannot number this step")?;
+    let streams = match carried {
+        None => flags.step.streams(&own_job(job, &flags.job_name), step)?,
+        Some(_) => {
+            [io::stdout().as_fd().try_clone_to_owned()?.into(), io::stderr().as_fd().try_clone_to_owned()?.into()]
+        }
+    };
+    flags.chdir.take_if(|_| carried.is_some());
+    let [program, arguments @ ..] = &flags.command[..] else { unreachable!("it has been checked") };
 
     let own = Environment::from_iter(env::vars_os());
     let mut command = Command::new(on_own_path(program, &flags.chdir.clone().unwrap_or_default()));
@@ -105,7 +141,9 @@ fn run_step(flags: Flags, job: ScriptId, login: &dyn Login) -> Result<u8> {
     command.envs(own.iter().filter(|(name, _)| starts_with(name, "PACTFS_")));
     command.envs(step_variables(step)).env("SLURM_JOB_NAME", &flags.job_name);
     command.envs(flags.cpus_per_task.map(|cores| ("SLURM_CPUS_PER_TASK", cores.to_string())));
-    let streams = flags.step.streams(&own_job(job, &flags.job_name), step)?;
+    // A terminal is of no use without the first.
+    let kept = ["TERM", "HISTFILE"].into_iter().filter(|_| carried.is_some_and(|it| it.has_pty));
+    command.envs(kept.filter_map(|name| Some((name, env::var_os(name)?))));
     if let Some(folder) = &flags.chdir {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
         command.env("PWD", env::current_dir()?);
@@ -113,7 +151,7 @@ fn run_step(flags: Flags, job: ScriptId, login: &dyn Login) -> Result<u8> {
     let (run, wanted) = (variable("SLURM_RESTART_COUNT").unwrap_or(0), flags.cpus_per_task.unwrap_or(1));
     let take_cores = || HeldCores::take(job, run, wanted, variable("SLURM_CPUS_ON_NODE").unwrap_or(wanted));
     let _cores = (flags.exclusive && !flags.step.overlap).then(take_cores).transpose()?;
-    match relay::Step::start(command, streams) {
+    match relay::Step::start(command, streams, carried) {
         Ok(step) => step.finish().context("cannot write the step's output"),
         Err(error) => {
             login.note(&format!("error: cannot start {}: {error}", program.display()));
@@ -147,12 +185,24 @@ fn on_own_path(program: &OsString, start: &std::path::Path) -> PathBuf {
     places.find(|it| it.is_file() && rustix::fs::access(it, Access::EXEC_OK).is_ok()).unwrap_or_else(|| program.into())
 }
 
+fn check_one_task(tasks: u32) -> Result<()> {
+    ensure!(tasks == 1, "--ntasks is {tasks}, but srun runs only one task; give it -n1");
+    Ok(())
+}
+
 impl Flags {
     fn check(&self) -> Result<()> {
         if let Some(name) = REFUSED_VARIABLES.into_iter().find(|name| env::var_os(name).is_some()) {
             bail!("{name} is not supported by pactfs; unset it");
         }
-        ensure!(self.ntasks == 1, "--ntasks is {}, but srun runs only one task; give it -n1", self.ntasks);
+        ensure!(!self.command.is_empty(), "no command was given");
+        check_one_task(self.ntasks)?;
+        for (flag, given, name) in
+            [("--nodelist", &self.nodelist, "SLURMD_NODENAME"), ("--partition", &self.partition, "SLURM_JOB_PARTITION")]
+        {
+            let jobs = env::var(name).unwrap_or_default();
+            ensure!(given.as_ref().is_none_or(|given| *given == jobs), "{flag} must be the job's, which is {jobs}");
+        }
         let (cores, memory_mib) =
             (variable("SLURM_CPUS_ON_NODE"), variable("SLURM_MEM_PER_NODE").filter(|&mib| mib > 0));
         ensure!(cores.is_none() || self.cpus_per_task <= cores, "--cpus-per-task is more than the job has");

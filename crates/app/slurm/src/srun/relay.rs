@@ -16,12 +16,13 @@ use pactfs_job_api::scripts::RELAY_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
-use super::reaper::Reaper;
+use super::reaper::{Order, Reaper};
 use super::witness::Witness;
-use crate::step::code_of;
+use crate::step::{Carried, code_of};
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
 const ENDING: [Signal; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+const KEYS: [Signal; 2] = [SIGINT, SIGQUIT];
 /// The most that a pipe can hold. A read that empties it splits no line that was written whole.
 const PIPE_BYTES_MAX: usize = 1 << 20;
 
@@ -30,11 +31,15 @@ pub struct Step {
     signals: SignalFd,
     witness: Witness,
     relays: Vec<(PipeReader, File)>,
-    was_told_to_end: bool,
+    carried: Option<Carried>,
+    /// The last signal that told it to end.
+    ending: Option<Signal>,
+    /// Whether its command has exited, and only what that has left is still at work.
+    is_awaiting_the_rest: bool,
 }
 
 impl Step {
-    pub fn start(mut command: Command, [stdout, stderr]: [File; 2]) -> io::Result<Self> {
+    pub fn start(mut command: Command, [stdout, stderr]: [File; 2], carried: Option<Carried>) -> io::Result<Self> {
         let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
         let (are_one, mut relays) = (identity(&stdout).is_some_and(|it| Some(it) == identity(&stderr)), Vec::new());
         let mut relayed = |file: File| -> io::Result<OwnedFd> {
@@ -61,23 +66,38 @@ impl Step {
                 Ok(before.thread_set_mask()?)
             });
         }
-        let (reaper, relays) = Reaper::start(command, relays)?;
-        Ok(Self { reaper, signals, witness: Witness::start()?, relays, was_told_to_end: false })
+        let (reaper, relays) = Reaper::start(command, carried, relays)?;
+        Ok(Self {
+            reaper,
+            signals,
+            witness: Witness::start()?,
+            relays,
+            carried,
+            ending: None,
+            is_awaiting_the_rest: false,
+        })
     }
 
     /// Gives its exit code as a shell would, once all that it printed has been written.
     pub fn finish(mut self) -> io::Result<u8> {
         let mut buffer = vec![0; PIPE_BYTES_MAX];
         self.await_reaper(&mut buffer)?;
-        let status = self.reaper.status();
+        let code = code_of(self.reaper.status());
         // A signal to our group may have ended the step before we read it.
         self.pass_on_signals()?;
-        self.reaper.dismiss(self.was_told_to_end || !status.success());
+        let decides_commit = self.carried.is_some_and(|it| it.decides_commit);
+        self.is_awaiting_the_rest = decides_commit && code == 0 && self.ending.is_none();
+        self.reaper.dismiss(match self.is_awaiting_the_rest {
+            true => Order::Await,
+            false if code != 0 || self.ending.is_some() => Order::Clear,
+            false => Order::Release,
+        });
         self.await_reaper(&mut buffer)?;
+        self.pass_on_signals()?;
         self.copy(&mut buffer)?;
         // This finds the pipes' ends, unless it has left a process behind. What that prints is wanted too.
         self.copy(&mut buffer)?;
-        self.reaper.wait()?;
+        let is_whole = self.reaper.wait()?;
         for (pipe, file) in self.relays {
             Command::new("/bin/cat")
                 .env(RELAY_VARIABLE, "1")
@@ -86,7 +106,11 @@ impl Step {
                 .stderr(std::process::Stdio::null())
                 .spawn()?;
         }
-        Ok(code_of(status))
+        // Work that was cut short must not commit, whatever its command made of that.
+        Ok(match self.ending {
+            Some(signal) if decides_commit && code == 0 => 128 + signal as u8,
+            _ => code.max((decides_commit && !is_whole).into()),
+        })
     }
 
     /// Copies output and passes on signals, until the reaper has news.
@@ -107,10 +131,18 @@ impl Step {
     fn pass_on_signals(&mut self) -> io::Result<()> {
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
-            self.was_told_to_end |= ENDING.contains(&signal);
             let has_reached_group = self.witness.has_had(signal)?;
+            // On a terminal, Ctrl-C may be meant only for the query that a program is running.
+            let is_key = has_reached_group && self.carried.is_some_and(|it| it.has_pty) && KEYS.contains(&signal);
+            if self.is_awaiting_the_rest && signal != SIGCONT {
+                self.ending = Some(signal);
+                self.reaper.dismiss(Order::Clear);
+            } else if ENDING.contains(&signal) && !is_key {
+                self.ending = Some(signal);
+            }
             // A step may leave our group, as `timeout` does. The worker's supervisor, which leads our session, reaches it anywhere.
-            if !(has_reached_group && received.ssi_pid as i32 == getsid(None)?.as_raw()) {
+            // A far end signals us alone, so what our group has had then, the step has had too.
+            if !(has_reached_group && (self.carried.is_some() || received.ssi_pid as i32 == getsid(None)?.as_raw())) {
                 self.reaper.pass_on(signal, has_reached_group);
             }
         }

@@ -10,15 +10,15 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pactfs_job_api::scripts::{ScriptFilter, ScriptRef, ScriptState, ScriptStatus};
 
+use super::check_one_task;
 use super::step_flags::StepFlags;
-use crate::environment::{Environment, exported, starts_with, variable};
+use crate::environment::{Environment, exported_to_step, is_jobs_own, starts_with};
 use crate::login::Login;
-use crate::submission::{JobFlags, Submission, needs};
+use crate::submission::{JobFlags, Submission, own_umask};
 use crate::terminal::Start;
 use crate::terminal::session::{Outcome, Session, Signals};
 
-/// These describe the job's worker and its account, so a step keeps the job's.
-const JOBS_VARIABLES: [&str; 7] = ["HOME", "TMPDIR", "USER", "LOGNAME", "PWD", "HOSTNAME", "CUDA_VISIBLE_DEVICES"];
+const NO_COMMAND: &str = "no command was given; try `srun --pty bash`";
 
 /// Run a command on a worker, with this terminal's streams
 #[derive(Parser)]
@@ -35,89 +35,108 @@ pub struct Flags {
     command: Vec<OsString>,
 }
 
-pub async fn run(flags: Flags, login: &dyn Login) -> Result<u8> {
-    let program = Path::new(flags.command.first().context("no command was given; try `srun --pty bash`")?);
-    let step_of = flags.step.jobid.or_else(|| variable("SLURM_JOB_ID"));
-    let tasks = flags.job.ntasks.or(flags.job.ntasks_per_node).or(step_of.and_then(|_| variable("SLURM_NTASKS")));
-    ensure!(tasks <= Some(1), "--ntasks is {}, but srun runs only one task; give it -n1", tasks.unwrap_or(0));
-    let (has_pty, has_files) = (flags.step.pty && io::stdin().is_terminal(), flags.step.has_files());
-    ensure!(!(flags.step.pty && has_files), "--pty cannot be given with --output or --error");
-    let identity = |stream| std::fs::metadata(format!("/proc/self/fd/{stream}")).map(|it| (it.dev(), it.ino())).ok();
-    let joins_stderr = if has_files { flags.step.error.is_none() } else { identity(1) == identity(2) };
-    let start = Start { command: flags.command.clone(), has_pty, joins_stderr, ..Start::default() };
-
-    let mut signals = Signals::catch()?;
-    let session = match step_of {
-        Some(job) => attach(&flags.job, job, start, login).await?,
-        None => {
-            let job = Submission::new(&flags.job, &program.file_name().unwrap_or_default().to_string_lossy())?;
-            let (client, id) =
-                job.interactive(&flags.command).submit(&flags.job, login, "Unable to allocate resources").await?;
-            let term = std::env::var_os("TERM").filter(|_| has_pty).map(|term| ("TERM".into(), term));
-            Session::with_job(client, id, Start { environment: Vec::from_iter(term), ..start })
-        }
-    };
-    let mut has_failed = false;
-    let attending = async {
-        session.begun(&mut signals, login, flags.job.quiet).await;
-        let attended = async {
-            // Only the names of files need it.
-            let mut job = if has_files { session.status().await? } else { ScriptStatus::default() };
-            Arc::make_mut(&mut job.spec).folder =
-                if has_files { std::env::current_dir()?.display().to_string() } else { "/".into() };
-            session.attend(has_pty, flags.step.streams(&job, 0)?, &mut signals).await
-        };
-        if let Err(error) = attended.await {
-            login.note(&format!("error: {error:#}"));
-            has_failed = true;
-        }
-        session.hang_up().await
-    };
-    let Outcome { code, note } = tokio::select! {
-        biased;
-        outcome = session.outcome() => outcome?,
-        never = attending => match never {},
-    };
-    note.inspect(|note| login.note(note));
-    Ok(code.max(has_failed.into()))
+impl Flags {
+    pub fn names_job(&self) -> bool {
+        self.step.jobid.is_some()
+    }
 }
 
-async fn attach(flags: &JobFlags, id: ScriptRef, start: Start, login: &dyn Login) -> Result<Session> {
-    for (is_given, flag) in
-        [(flags.atomic, "--atomic"), (flags.exclusive, "--exclusive"), (flags.time.is_some(), "--time")]
-    {
-        ensure!(!is_given, "{flag} is for a job of its own, and this is a step of job {id}");
-    }
+/// Runs the command as a job of its own.
+pub async fn submit(flags: Flags, login: &dyn Login) -> Result<u8> {
+    let program = Path::new(flags.command.first().context(NO_COMMAND)?);
+    check_one_task(flags.job.ntasks.or(flags.job.ntasks_per_node).unwrap_or(1))?;
+    let words = ["--export=ALL", "--"].map(OsString::from).into_iter().chain(flags.command.clone());
+    let mut start = start(&flags.step, words)?;
+    start.environment.extend(std::env::var_os("TERM").filter(|_| start.has_pty).map(|term| ("TERM".into(), term)));
+    let (signals, has_pty) = (Signals::catch()?, start.has_pty);
+    let job = Submission::new(&flags.job, &program.file_name().unwrap_or_default().to_string_lossy())?;
+    let (client, id) =
+        job.interactive(&flags.command).submit(&flags.job, login, "Unable to allocate resources").await?;
+    let caller =
+        Caller { step: &flags.step, name: None, has_pty, is_quiet: flags.job.quiet, is_atomic: flags.job.atomic };
+    caller.attend(Session::with_job(client, id, start), signals, login).await
+}
+
+/// Runs it as a step of a running job. The `srun` there is given the same `words`, and obeys or refuses them.
+pub async fn attach(flags: &super::Flags, words: &[OsString], id: ScriptRef, login: &dyn Login) -> Result<u8> {
+    ensure!(!flags.command.is_empty(), NO_COMMAND);
+    check_one_task(flags.ntasks)?;
     login.check_outside_transaction("starting a step")?;
-    let client = login.scripts()?;
+    let (mut start, signals, client) =
+        (start(&flags.step, words.iter().cloned())?, Signals::catch()?, login.scripts()?);
     let found = client.list(&ScriptFilter { ids: vec![id], ..ScriptFilter::default() }).await?;
-    // An array's id is also that of its first task.
-    let job =
-        found.first().with_context(|| format!("Invalid job id specified: job {id} has ended, or does not exist"))?;
+    // An array's id is also that of its first task, and names no other here.
+    let job = found.iter().find(|job| id.index.is_some() || job.id == id.id);
+    let job = job.with_context(|| format!("Invalid job id specified: job {id} has ended, or does not exist"))?;
     ensure!(
         job.state == ScriptState::Running,
         "job {id} is {}, and only a running one can be entered",
         job.state.name()
     );
-    let (asked, has) = (needs::of(flags)?, &job.spec);
-    ensure!(asked.resources.cores <= has.needs.cores, "--cpus-per-task is more than the job has");
-    ensure!(
-        has.needs.memory_bytes == 0 || asked.resources.memory_bytes <= has.needs.memory_bytes,
-        "--mem is more than the job has"
-    );
-    ensure!(
-        asked.counted.iter().all(|(kind, count)| has.counted.get(kind) >= Some(count)),
-        "--gpus or --gres is more than the job has"
-    );
 
     let own = Environment::from_iter(std::env::vars_os());
-    let mut environment = exported(&own, &flags.export)?;
-    environment.retain(|name, _| {
-        !JOBS_VARIABLES.iter().any(|it| name == it) && !starts_with(name, "SLURM") && !starts_with(name, "PACTFS_")
-    });
-    environment.extend(own.into_iter().filter(|(name, _)| start.has_pty && name == "TERM"));
-    environment.extend(flags.cpus_per_task.map(|cores| ("SLURM_CPUS_PER_TASK".into(), cores.to_string().into())));
+    let exported = exported_to_step(&own, &flags.export);
+    // The `srun` there also reads some that its step may not get.
+    let is_read = |name: &OsString| name == "PATH" || name == "TERM" || starts_with(name, "SRUN_");
+    let sent = own.into_iter().filter(|(name, _)| !is_jobs_own(name) && (exported.contains_key(name) || is_read(name)));
     let here = std::env::current_dir().context("cannot tell which folder this is")?;
-    let folder = Some(flags.chdir.as_ref().map(|folder| here.join(folder)).unwrap_or(here).into());
-    Ok(Session::with_step(client, job, Start { environment: environment.into_iter().collect(), folder, ..start }))
+    start.folder = Some(flags.chdir.as_ref().map(|folder| here.join(folder)).unwrap_or(here).into());
+    (start.environment, start.umask) = (sent.collect(), own_umask());
+    let caller = Caller {
+        step: &flags.step,
+        name: Some(&*flags.job_name).filter(|name| !name.is_empty()),
+        has_pty: start.has_pty,
+        is_quiet: true,
+        is_atomic: false,
+    };
+    caller.attend(Session::with_step(client, job, start), signals, login).await
+}
+
+fn start(flags: &StepFlags, words: impl Iterator<Item = OsString>) -> Result<Start> {
+    let (has_pty, has_files) = (flags.pty && io::stdin().is_terminal(), flags.has_files());
+    ensure!(!(flags.pty && has_files), "--pty cannot be given with --output or --error");
+    let identity = |stream| std::fs::metadata(format!("/proc/self/fd/{stream}")).map(|it| (it.dev(), it.ino())).ok();
+    let joins_stderr = if has_files { flags.error.is_none() } else { identity(1) == identity(2) };
+    // The job may have several tasks, of which the caller knows nothing.
+    let command = std::iter::once("-n1".into()).chain(words).collect();
+    Ok(Start { command, has_pty, joins_stderr, ..Start::default() })
+}
+
+struct Caller<'a> {
+    step: &'a StepFlags,
+    /// For `%x`, if it is not the job's.
+    name: Option<&'a str>,
+    has_pty: bool,
+    is_quiet: bool,
+    is_atomic: bool,
+}
+
+impl Caller<'_> {
+    async fn attend(&self, session: Session, mut signals: Signals, login: &dyn Login) -> Result<u8> {
+        let mut has_failed = false;
+        let attending = async {
+            let step = session.begun(&mut signals, login, self.is_quiet).await;
+            let attended = async {
+                // Only the names of files need it.
+                let has_files = self.step.has_files();
+                let mut job = if has_files { session.status().await? } else { ScriptStatus::default() };
+                let spec = Arc::make_mut(&mut job.spec);
+                spec.name = self.name.map_or(spec.name.clone(), str::to_owned);
+                spec.folder = if has_files { std::env::current_dir()?.display().to_string() } else { "/".into() };
+                session.attend(self.has_pty, self.step.streams(&job, step)?, &mut signals).await
+            };
+            if let Err(error) = attended.await {
+                login.note(&format!("error: {error:#}"));
+                has_failed = true;
+            }
+            session.hang_up().await
+        };
+        let Outcome { code, note } = tokio::select! {
+            biased;
+            outcome = session.outcome(self.is_atomic) => outcome?,
+            never = attending => match never {},
+        };
+        note.inspect(|note| login.note(note));
+        Ok(if has_failed { 1 } else { code })
+    }
 }

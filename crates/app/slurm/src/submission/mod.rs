@@ -17,14 +17,10 @@ use rustix::process::umask;
 
 pub use self::flags::JobFlags;
 use self::needs::Needs;
-use crate::environment::{EXPORT_VARIABLE, Environment, JOBS_EXPORT_VARIABLE, exported, starts_with};
+use crate::environment::{EXPORT_VARIABLE, Environment, JOBS_EXPORT_VARIABLE, describes_job, exported};
 use crate::flags::CLUSTER_NAME;
 use crate::login::Login;
 use crate::syntax::array;
-
-/// After `SLURM_`, these begin the names of the variables that describe a job. One that it submits must not inherit them.
-const JOBS_VARIABLES: &str =
-    "ARRAY_ CPUS_ GPUS JOB LOCALID MEM_PER_ NNODES NODE NPROCS NTASKS PROCID RESTART_ STEP TASK";
 
 pub struct Submission {
     pub spec: ScriptSpec,
@@ -37,13 +33,10 @@ impl Submission {
     /// It has this `name` unless the flags give it one.
     pub fn new(flags: &JobFlags, name: &str) -> Result<Self> {
         let (here, needs) = (std::env::current_dir().context("cannot tell which folder this is")?, needs::of(flags)?);
-        // It can be read only by setting it.
-        let mask = umask(Mode::RWXG | Mode::RWXO);
-        umask(mask);
         Ok(Self {
             environment: environment(flags, &here, &needs)?,
             spec: spec(flags, name, &here, needs)?,
-            body: ScriptBody { umask: mask.bits(), ..ScriptBody::default() },
+            body: ScriptBody { umask: own_umask(), ..ScriptBody::default() },
         })
     }
 
@@ -72,6 +65,13 @@ impl Submission {
         let id = client.submit(self.spec, self.body).await.context(failure)?;
         Ok((client, id))
     }
+}
+
+pub fn own_umask() -> u32 {
+    // It can be read only by setting it.
+    let mask = umask(Mode::RWXG | Mode::RWXO);
+    umask(mask);
+    mask.bits()
 }
 
 fn spec(flags: &JobFlags, name: &str, here: &Path, needs: Needs) -> Result<ScriptSpec> {
@@ -107,13 +107,12 @@ fn workers(list: &Option<String>) -> Result<Vec<NodeName>> {
 
 fn environment(flags: &JobFlags, here: &Path, needs: &Needs) -> Result<Environment> {
     let mut own = Environment::from_iter(std::env::vars_os());
-    let outer = Vec::from_iter(JOBS_VARIABLES.split(' ').map(|start| format!("SLURM_{start}")));
     // An outer job's list would give this one's steps that job's values. One that the user has set is meant.
     // A job of an earlier release does not say what its list was, so any may be that.
     let (outer_list, is_in_job) =
         (own.remove(OsStr::new(JOBS_EXPORT_VARIABLE)), own.contains_key(OsStr::new("SLURM_JOB_ID")));
     own.retain(|name, list| name != EXPORT_VARIABLE || outer_list.as_ref().map_or(!is_in_job, |outer| outer != list));
-    own.retain(|name, _| !outer.iter().any(|start| starts_with(name, start)));
+    own.retain(|name, _| !describes_job(name));
     let mut passed = exported(&own, &flags.export)?;
     passed.insert(JOBS_EXPORT_VARIABLE.into(), OsString::new());
     if !flags.export.eq_ignore_ascii_case("ALL") && !passed.contains_key(OsStr::new(EXPORT_VARIABLE)) {

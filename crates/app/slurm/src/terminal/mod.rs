@@ -10,12 +10,10 @@
 //! | module | owns |
 //! |---|---|
 //! | `session` | the user's end |
-//! | `far_end` | the worker's end |
-//! | `remains` | what an atomic shell leaves running |
+//! | `far_end` | the worker's end, which leaves the step itself to the `srun` that scripts use |
 //! | `tty` | pseudo-terminals, raw mode and blocking files |
 
 pub mod far_end;
-mod remains;
 pub mod session;
 pub mod tty;
 
@@ -26,7 +24,8 @@ use std::io;
 use bytes::Bytes;
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::scripts::{Exchange, Exchanged, TerminalEnd, TerminalId};
-use pactfs_types::{Error, Result, wire};
+use pactfs_types::format::Since;
+use pactfs_types::{Error, Format, Formats, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -38,6 +37,8 @@ const STDERR: usize = 2;
 /// The exit code of a command that was hung up.
 const HUNG_UP: u8 = 128 + rustix::process::Signal::HUP.as_raw() as u8;
 
+const ENCODING: Format = Formats::SPOKEN.newest;
+
 /// All that one end has to tell the other. Since format 8.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
@@ -46,7 +47,7 @@ struct State {
     sent: [(u64, Bytes); 3],
     /// For each stream that it receives, the number of the last chunk that it has written.
     taken: [u64; 3],
-    /// From the user, until the worker's end has begun.
+    /// From the user, until the command may start.
     start: Option<Start>,
     /// Whether that has had it.
     has_begun: bool,
@@ -54,20 +55,28 @@ struct State {
     /// All that the user has sent.
     signals: Vec<u8>,
     has_hung_up: bool,
-    /// The command's exit code, once all of its output has been taken. The user's end repeats it, to say that it has it.
+    /// The command's exit code, once all of its output has been taken. The user's end repeats it, to say that it has saved
+    /// that output. For an allocation only the user's end gives one.
     exit: Option<u8>,
+    /// The step's number, once it has begun.
+    #[serde(with = "Since::<9>")]
+    step: u64,
 }
 
 /// What the far end is to run. Since format 8.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Start {
+    /// The words for its `srun`. An allocation has none.
     pub command: Vec<OsString>,
-    /// These replace the job's own.
+    /// A step has only these, and those that describe its job. A job's own command has them beside the job's.
     pub environment: Vec<(OsString, OsString)>,
     pub folder: Option<OsString>,
     pub has_pty: bool,
     /// Whether the user's stdout and stderr are one file. One stream then keeps their order.
     pub joins_stderr: bool,
+    /// For a step.
+    #[serde(with = "Since::<9>")]
+    pub umask: u32,
 }
 
 /// One end's connection to the other.
@@ -118,7 +127,7 @@ impl Wire {
     /// Gives nothing while the terminal is open. Safe to cancel.
     async fn exchange(&self, waits: bool) -> Result<Option<Exchanged>> {
         let (version, seen) = (self.mine.borrow().version, self.theirs.borrow().version);
-        let state = (self.stored.get() < version).then(|| wire::encode(&*self.mine.borrow()));
+        let state = (self.stored.get() < version).then(|| ENCODING.encode(&*self.mine.borrow()));
         let exchange = Exchange { terminal: self.terminal, end: self.end, run: self.run, version, state, seen, waits };
         let (stored, news) = match self.client.exchange(exchange).await? {
             Exchanged::Open { stored, news } => (stored, news),
@@ -127,7 +136,7 @@ impl Wire {
         self.stored.set(stored);
         if let Some((_, state)) = news {
             let unreadable = |why| Error::invalid(format!("the other end of the terminal makes no sense: {why}"));
-            self.theirs.send_replace(wire::decode(&state).map_err(unreadable)?);
+            self.theirs.send_replace(ENCODING.decode(&state).map_err(unreadable)?);
         }
         Ok(None)
     }

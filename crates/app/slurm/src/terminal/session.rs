@@ -1,5 +1,6 @@
 //! The user's end of a terminal.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::fs::File;
 use std::future::{pending, poll_fn};
@@ -15,6 +16,7 @@ use pactfs_job_api::ScriptClient;
 use pactfs_job_api::scripts::{
     Exchanged, ScriptAction, ScriptFilter, ScriptId, ScriptState, ScriptStatus, TerminalEnd, TerminalId,
 };
+use pactfs_types::{Error, ErrorKind};
 use tokio::signal::unix::{self, SignalKind};
 
 use super::tty::{Blocking, RawMode, WindowSize};
@@ -25,9 +27,12 @@ use crate::login::Login;
 const QUEUED_NOTE_DELAY: Duration = Duration::from_secs(1);
 /// Later ones are dropped, since all stay in the state.
 const SIGNALS_MAX: usize = 4096;
+const UNWRITTEN: &str = "cannot write the command's output";
 
 pub struct Session {
     wire: Wire,
+    /// Whether the far end has been told to start the command.
+    has_released: Cell<bool>,
 }
 
 /// How a session ended.
@@ -75,7 +80,7 @@ impl Session {
 
     fn new(wire: Wire, start: Start) -> Self {
         wire.publish(|state| (state.start, state.size) = (Some(start), WindowSize::of_stdin()));
-        Self { wire }
+        Self { wire, has_released: Cell::new(false) }
     }
 
     pub async fn status(&self) -> Result<ScriptStatus> {
@@ -90,33 +95,48 @@ impl Session {
 
     /// Runs the session to its end. Nothing else here makes progress unless this is being polled.
     ///
-    /// A job's end is awaited too, since only then has all that it wrote committed.
-    pub async fn outcome(&self) -> Result<Outcome> {
+    /// A job's end is awaited too, since only then has all that it wrote committed. `is_atomic` is about such a job.
+    pub async fn outcome(&self, is_atomic: bool) -> Result<Outcome> {
+        let ended = self.await_end().await;
+        let mine = self.wire.mine.borrow();
+        let may_have_committed = if is_atomic { mine.exit == Some(0) } else { self.has_released.get() };
+        ended.map_err(|error| match error.downcast_ref::<Error>() {
+            Some(Error { kind, .. }) if may_have_committed && (is_atomic || *kind == ErrorKind::Unavailable) => {
+                let id = self.wire.terminal.script;
+                Error::unknown(format!("{error:#}; its work may have committed, so see `sacct -j {id}`")).into()
+            }
+            _ => error,
+        })
+    }
+
+    async fn await_end(&self) -> Result<Outcome> {
         let (wire, id, is_step) = (&self.wire, self.wire.terminal.script, self.wire.terminal.number != 0);
-        let exiting = async {
-            let code = wire.when(|state| state.exit).await;
-            wire.publish(|state| state.exit = Some(code));
-            if is_step { code } else { pending().await }
+        let step_ending = async {
+            let mut mine = wire.mine.subscribe();
+            _ = mine.wait_for(|state| state.exit.is_some() || state.has_hung_up).await;
+            wire.when(|state| state.exit).await
         };
         let closing = tokio::select! {
             biased;
-            code = exiting => {
+            code = step_ending, if is_step => {
                 _ = wire.exchange(false).await;
                 return Ok(Outcome { code, note: None });
             }
-            closing = wire.carry() => closing.with_context(|| format!("cannot attach to job {id}"))?,
+            closing = wire.carry() => closing.with_context(|| format!("lost touch with job {id}"))?,
         };
         match closing {
-            Exchanged::Abandoned => bail!("the step in job {id} was lost, or could not be started"),
+            Exchanged::Abandoned => {
+                bail!(Error::unavailable(format!("the step in job {id} was lost, or could not be started")))
+            }
             _ if is_step => bail!("job {id} has ended, or was requeued"),
             _ => Ok(outcome_of(&self.status().await?, wire.theirs.borrow().exit)),
         }
     }
 
-    /// Returns once the command is about to start. A signal before that ends the session.
-    pub async fn begun(&self, signals: &mut Signals, login: &dyn Login, is_quiet: bool) {
+    /// Returns the number of the step, once the command is about to start. A signal before that ends the session.
+    pub async fn begun(&self, signals: &mut Signals, login: &dyn Login, is_quiet: bool) -> u64 {
         let (id, is_step) = (self.wire.terminal.script, self.wire.terminal.number != 0);
-        let has_begun = || self.wire.when(|state| state.has_begun.then_some(()));
+        let has_begun = || self.wire.when(|state| state.has_begun.then_some(state.step));
         let waiting = async {
             if tokio::time::timeout(QUEUED_NOTE_DELAY, has_begun()).await.is_err() && !is_quiet && !is_step {
                 // One that is only slow to start is not said to wait.
@@ -126,11 +146,11 @@ impl Session {
                     login.note(&format!("job {id} has been allocated resources"));
                 }
             }
-            has_begun().await;
+            has_begun().await
         };
         tokio::select! {
             biased;
-            () = waiting => self.wire.publish(|state| state.start = None),
+            step = waiting => step,
             () = async { while matches!(signals.next().await, SIGUSR1 | SIGUSR2 | SIGWINCH) {} } => match self.hang_up().await {},
         }
     }
@@ -144,19 +164,23 @@ impl Session {
         pending().await
     }
 
-    pub async fn close_stdin(&self) {
-        self.wire.send(STDIN, Bytes::new()).await;
+    /// Ends an allocation as its command has ended.
+    pub fn give_up(&self, code: u8) {
+        self.has_released.set(true);
+        self.wire.publish(|state| (state.start, state.exit) = (None, Some(code)));
     }
 
-    /// Joins our stdin, these files and our signals to the command. It returns when the command must be hung up, with the reason.
+    /// Starts the command, and joins our stdin, these files and our signals to it. It returns when the command must be hung up.
     pub async fn attend(&self, has_pty: bool, outputs: [File; 2], signals: &mut Signals) -> Result<()> {
         let (wire, [stdout, stderr]) = (&self.wire, outputs.map(Blocking::new));
         let _raw = has_pty.then(RawMode::enter).transpose().context("cannot use the terminal")?;
+        self.has_released.set(true);
+        wire.publish(|state| state.start = None);
         let typing = async {
             wire.send_all(STDIN, &Blocking::new(io::stdin().as_fd().try_clone_to_owned()?)).await?;
             // A terminal ends when its window is closed. A shell would take the end of its input for `exit`.
             if !has_pty {
-                self.close_stdin().await;
+                wire.send(STDIN, Bytes::new()).await;
                 pending::<()>().await;
             }
             io::Result::Ok(())
@@ -172,14 +196,28 @@ impl Session {
                 }
             }
         };
+        let exiting = async {
+            tokio::select! {
+                biased;
+                code = wire.when(|state| state.exit) => Ok(Some(code)),
+                written = async { tokio::try_join!(wire.receive_all(STDOUT, &stdout), wire.receive_all(STDERR, &stderr)) } => match written {
+                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(None),
+                    written => written.map(|_| None).context(UNWRITTEN),
+                },
+                read = typing => read.map(|()| None).context("cannot read stdin"),
+            }
+        };
+        let ending = async {
+            let Some(code) = exiting.await? else { return Ok(()) };
+            // Until we repeat the code, an atomic job does not commit.
+            tokio::try_join!(stdout.save(), stderr.save()).context(UNWRITTEN)?;
+            wire.publish(|state| state.exit = Some(code));
+            pending().await
+        };
         tokio::select! {
             biased;
             () = signalling => Ok(()),
-            written = async { tokio::try_join!(wire.receive_all(STDOUT, &stdout), wire.receive_all(STDERR, &stderr)) } => match written {
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-                written => written.map(drop).context("cannot write the command's output"),
-            },
-            read = typing => read.context("cannot read stdin"),
+            ended = ending => ended,
         }
     }
 }

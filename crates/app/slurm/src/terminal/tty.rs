@@ -101,6 +101,12 @@ impl Blocking {
         self.bytes_left.store(DRAINED_BYTES_MAX, Relaxed);
     }
 
+    /// A mount commits a file whenever a descriptor of it is closed, and tells only that call if it cannot.
+    pub async fn save(&self) -> io::Result<()> {
+        let file = self.file.try_clone()?;
+        tokio::task::spawn_blocking(move || Ok(nix::unistd::close(file)?)).await?
+    }
+
     /// Empty at the end.
     pub async fn read(&self) -> io::Result<Bytes> {
         let this = self.clone();

@@ -34,5 +34,6 @@ pub use spec::{
 };
 pub use status::{ArrayTask, MIN_JOB_AGE, PendingReason, ScriptExit, ScriptFilter, ScriptState, ScriptStatus};
 pub use terminal::{
-    EXCHANGE_HOLD_TIME, Exchange, Exchanged, SERVE_TERMINAL_FLAG, TERMINAL_STATE_BYTES_MAX, TerminalEnd, TerminalId,
+    ALLOCATION_ARGUMENT, EXCHANGE_HOLD_TIME, Exchange, Exchanged, SERVE_TERMINAL_FLAG, TERMINAL_STATE_BYTES_MAX,
+    TerminalEnd, TerminalId,
 };

@@ -20,6 +20,8 @@ use super::spec::ScriptId;
 
 /// A worker starts `srun` with this flag and a terminal's number, in the script's place or beside it.
 pub const SERVE_TERMINAL_FLAG: &str = "--serve-terminal";
+/// The only argument of an interactive script that runs no command, as `salloc` submits it. Its folder need not exist on its worker.
+pub const ALLOCATION_ARGUMENT: &str = "allocation";
 /// The longest that the scheduler holds an [`Exchange`]. So each end also shows this often that it is there.
 pub const EXCHANGE_HOLD_TIME: Duration = Duration::from_secs(1);
 pub const TERMINAL_STATE_BYTES_MAX: usize = 256 << 10;

@@ -111,6 +111,7 @@ async fn work(
     let running = async {
         let (supervisor, mount) = run.mount(Scope::Transaction(txn.files())).await?;
         let (mount, work_directory) = (&*mounted.insert(mount), &run.processes.work_directory);
+        run.steps.oversee(mount, Some(&sharing));
         if copies.is_some() {
             mount.copy_logs(work_directory.scratch(), work_directory.limits.scratch_bytes / 2);
         }
@@ -127,6 +128,7 @@ async fn work(
             }
             return Ok(None);
         }
+        run.steps.check_visitors()?;
         finish(mount).await?;
         sharing.check_finished()?;
         sharing.failed_read().map_or(Ok(()), Err)?;
@@ -138,6 +140,7 @@ async fn work(
     let ran = tokio::select! {
         biased;
         Err(error) = txn.ended() => Err(error.into()),
+        error = run.steps.spoiled() => Err(error),
         ran = running => ran,
     };
     if let Some((copies, mount)) = copies.zip(mounted) {

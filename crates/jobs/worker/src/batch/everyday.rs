@@ -14,6 +14,7 @@ pub(super) async fn run(
     ending: &mut ScriptEnding,
 ) -> AttemptResult<()> {
     let (supervisor, mount) = run.mount(Scope::Everyday(run.client.clone())).await?;
+    run.steps.oversee(&mount, None);
     let (launch, streams) = (run.launch(Some(run.logs())), [nothing()?, nothing()?, nothing()?]);
     let ran = run.supervise(supervisor, &mount, launch, streams, ordered).await;
     let ran = ran.map(|ended| *ending = ended);

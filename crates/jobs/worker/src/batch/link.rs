@@ -23,6 +23,15 @@ pub(super) enum RunRequest {
     Begin,
     /// Answered by `Committed`.
     Commit,
+    /// Answered by `StepBegun`. A visitor is the sender with all of its descendants. Since format 9.
+    BeginStep {
+        is_visitor: bool,
+    },
+    /// From the same process, with the `mark` that it was given. Answered by `Committed`. Since format 9.
+    EndStep {
+        mark: u64,
+        has_succeeded: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,6 +40,8 @@ pub(super) enum RunResponse {
     /// With the name of the socket on which the transaction is shared, beside the run's own.
     Begun(String),
     Committed,
+    /// Since format 9.
+    StepBegun(u64),
 }
 
 /// The way from a command in a batch script to that script's worker.
@@ -43,6 +54,12 @@ pub struct RunLink {
 pub struct LentTransactions {
     link: RunLink,
     connection: JoinConnection,
+}
+
+/// A step of which its worker knows.
+pub struct BegunStep {
+    link: RunLink,
+    mark: u64,
 }
 
 impl RunLink {
@@ -69,6 +86,14 @@ impl RunLink {
         Ok(LentTransactions { connection: self.connect().await?, link: self })
     }
 
+    /// Call it before a step's command starts. A step from a login node is a visitor.
+    pub async fn begin_step(self, is_visitor: bool) -> Result<BegunStep> {
+        match call(&mut self.connect().await?, RunRequest::BeginStep { is_visitor }).await? {
+            RunResponse::StepBegun(mark) => Ok(BegunStep { link: self, mark }),
+            _ => Err(unexpected()),
+        }
+    }
+
     async fn connect(&self) -> Result<JoinConnection> {
         let connecting = async { JoinConnection::new(UnixStream::connect(&ShortPath::of(&self.socket)?.path).await?) };
         connecting.await.map_err(|error| {
@@ -76,6 +101,14 @@ impl RunLink {
                 "cannot reach this script's worker: {error}; outside a script, unset {SCRIPT_VARIABLE}"
             ))
         })
+    }
+}
+
+impl BegunStep {
+    /// Fails if its command has succeeded though its work is not saved, or if its job must fail with it.
+    pub async fn end(self, has_succeeded: bool) -> Result<()> {
+        let mut connection = self.link.connect().await.map_err(|error| Error::unknown(error.message))?;
+        call(&mut connection, RunRequest::EndStep { mark: self.mark, has_succeeded }).await.map(drop)
     }
 }
 

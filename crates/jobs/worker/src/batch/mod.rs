@@ -12,6 +12,7 @@
 //! | `cpus` | which of the machine's CPUs it runs on |
 //! | `own_logs` | the logs that an atomic run writes within its transaction |
 //! | `trouble` | errors that its commands have met |
+//! | `steps` | whether each step's work was saved |
 //! | `home` | results that it has left in its temporary home |
 //! | `alarms` | its time limit and its signals |
 //! | `socket`, `link` | the two ends of the socket by which its commands act with its rights |
@@ -26,4 +27,5 @@ mod own_logs;
 mod process;
 pub(crate) mod runner;
 mod socket;
+mod steps;
 mod trouble;

@@ -14,8 +14,8 @@ use pactfs_client::{
 };
 use pactfs_host::Host;
 use pactfs_job_api::scripts::{
-    KILL_WAIT, LOGIN_MOUNTS_VARIABLE, SERVE_TERMINAL_FLAG, STEPS_VARIABLE, ScriptEnding, ScriptExit, ScriptOrder,
-    ScriptRun, ScriptSpec, ScriptVerdict,
+    ALLOCATION_ARGUMENT, KILL_WAIT, LOGIN_MOUNTS_VARIABLE, SERVE_TERMINAL_FLAG, STEPS_VARIABLE, ScriptEnding,
+    ScriptExit, ScriptOrder, ScriptRun, ScriptSpec, ScriptVerdict,
 };
 use pactfs_job_api::{Counted, ScriptClient};
 use pactfs_mount::{HostedMount, Scope};
@@ -25,6 +25,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use super::alarms;
 use super::cpus::HeldCpus;
 use super::socket::{RunRights, RunSocket};
+use super::steps::Steps;
 use super::trouble::CommandTrouble;
 use crate::context::{Processes, WorkerContext};
 use crate::devices::HeldDevices;
@@ -57,6 +58,7 @@ pub(super) struct PreparedRun {
     pub site: Site,
     pub home: AttemptFolder,
     pub trouble: Arc<CommandTrouble>,
+    pub steps: Arc<Steps>,
     writeback: Arc<WritebackCheck>,
     devices: Arc<HeldDevices>,
     cpus: HeldCpus,
@@ -96,6 +98,7 @@ impl PreparedRun {
         if !run.status.spec.atomic {
             check_disks_before_commits(&host, &client, &writeback, &trouble);
         }
+        let steps = Arc::<Steps>::default();
         let rights = RunRights {
             scheduler,
             client: (!run.status.spec.atomic).then(|| client.clone()),
@@ -103,6 +106,7 @@ impl PreparedRun {
             folder: control.path.clone(),
             account: home.account,
             trouble: trouble.clone(),
+            steps: steps.clone(),
         };
         let socket = RunSocket::serve(&host, rights)?;
         let fence = run_fence(&processes.work_directory.cluster, &run.warrant);
@@ -114,6 +118,7 @@ impl PreparedRun {
             site,
             home,
             trouble,
+            steps,
             writeback,
             devices,
             cpus,
@@ -188,9 +193,10 @@ impl PreparedRun {
         let (body, spec) = (&self.run.body, self.spec());
         let environment = self.environment();
         let login_mounts = environment.iter().rfind(|(name, _)| name == LOGIN_MOUNTS_VARIABLE);
+        let is_allocation = spec.is_interactive && body.arguments == [ALLOCATION_ARGUMENT];
         let batch = BatchStart {
             site: self.site.to_string(),
-            folder: spec.folder.clone(),
+            folder: if is_allocation { "/".to_owned() } else { spec.folder.clone() },
             umask: body.umask,
             cpus: self.cpus.numbers.clone(),
             logs,

@@ -20,6 +20,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use super::link::{ENCODING, RunRequest, RunResponse};
+use super::steps::Steps;
 use super::trouble::CommandTrouble;
 use crate::context::Processes;
 
@@ -41,6 +42,7 @@ pub(super) struct RunRights {
     pub folder: PathBuf,
     pub account: Option<u32>,
     pub trouble: Arc<CommandTrouble>,
+    pub steps: Arc<Steps>,
 }
 
 /// Dropping it cuts the commands off, and aborts their transactions.
@@ -53,6 +55,7 @@ pub(super) struct RunSocket {
 struct Caller {
     rights: Arc<RunRights>,
     number: u64,
+    process: Option<i32>,
     open: Option<(Transaction, Sharing)>,
     last_tried: Option<TxnId>,
     _connected: watch::Receiver<()>,
@@ -74,7 +77,8 @@ async fn accept(listener: WaryListener, rights: Arc<RunRights>) {
             biased;
             Some(_) = connections.join_next() => {}
             accepted = listener.0.accept(), if connections.len() < CONNECTIONS_MAX => {
-                let caller = Caller { rights: rights.clone(), number, open: None, last_tried: None, _connected: rights.trouble.callers.subscribe() };
+                let process = accepted.as_ref().ok().and_then(|(stream, _)| stream.peer_cred().ok()?.pid());
+                let caller = Caller { rights: rights.clone(), number, process, open: None, last_tried: None, _connected: rights.trouble.callers.subscribe() };
                 match accepted.and_then(|(stream, _)| JoinConnection::with_participant(stream)) {
                     Ok(connection) => _ = connections.spawn(caller.serve(connection, turns.clone())),
                     Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
@@ -130,6 +134,12 @@ impl Caller {
             RunRequest::Scheduler(request) => self.ask_scheduler(*request).await,
             RunRequest::Begin => {
                 self.begin().await.inspect_err(|error| self.rights.trouble.note(error)).map(RunResponse::Begun)
+            }
+            RunRequest::BeginStep { is_visitor } => {
+                Ok(RunResponse::StepBegun(self.rights.steps.begin(self.process.filter(|_| is_visitor))))
+            }
+            RunRequest::EndStep { mark, has_succeeded } => {
+                self.rights.steps.end(self.process, mark, has_succeeded).await.map(|()| RunResponse::Committed)
             }
             RunRequest::Commit => {
                 self.note_failed_read();

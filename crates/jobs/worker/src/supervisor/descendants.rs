@@ -47,6 +47,14 @@ pub struct Descendants {
     settling_since: Option<Instant>,
 }
 
+/// One of our own children.
+pub struct SessionMember {
+    pub process: Pid,
+    pub group: i32,
+    /// If it has exited.
+    pub status: Option<ExitStatus>,
+}
+
 impl Descendants {
     /// Call this just before starting a command on these `streams`, and start no other process until it has ended.
     /// `mounts` are where the command sees its transaction, with no symbolic link in them.
@@ -86,11 +94,19 @@ impl Descendants {
         exits.into_iter().find(|(pid, _)| *pid == command).map(|(_, status)| status)
     }
 
-    /// As [`reap`](Self::reap), for a command that leads a session. Gives each child in that, with its status if it has exited.
-    pub fn reap_session(&self, leader: Pid) -> Vec<(Pid, Option<ExitStatus>)> {
-        let is_member = |child| procfs::stat(child).is_some_and(|stat| stat.session == leader.as_raw_pid());
-        let children = self.children().into_iter().map(|child| (child, is_member(child), reap(child)));
-        children.filter_map(|(child, is_member, exit)| is_member.then_some((child, exit.map(|it| it.1)))).collect()
+    /// As [`reap`](Self::reap), but it gives `command`, and each other child that is in that session.
+    pub fn reap_session(&self, command: Pid, session: Pid) -> Vec<SessionMember> {
+        let member = |process| {
+            let (stat, status) = (procfs::stat(process), reap(process).map(|(_, status)| status));
+            let stat = stat.filter(|stat| process == command || stat.session == session.as_raw_pid())?;
+            Some(SessionMember { process, group: stat.group, status })
+        };
+        self.children().into_iter().filter_map(member).collect()
+    }
+
+    /// Whether one of them is stopped, as by Ctrl-Z.
+    pub fn has_stopped(&self) -> bool {
+        self.all().into_iter().any(|pid| procfs::stat(pid).is_some_and(|stat| stat.is_stopped))
     }
 
     /// For after the command has exited 0. It gives nothing while there is more to wait for: call it again after
@@ -156,9 +172,9 @@ impl Descendants {
         name_leaves(self.children().into_iter().filter(|&child| !is_daemon(child)).collect())
     }
 
-    /// Names the processes of that session that are still at work.
-    pub fn awaited_in_session(members: &[(Pid, Option<ExitStatus>)]) -> String {
-        name_leaves(members.iter().filter(|(_, status)| status.is_none()).map(|&(pid, _)| pid).collect())
+    /// Names the processes that these are waiting for, or are.
+    pub fn awaited_among(members: &[SessionMember]) -> String {
+        name_leaves(members.iter().map(|member| member.process).collect())
     }
 
     /// Sends SIGTERM to all of them at once.
@@ -182,7 +198,7 @@ impl Descendants {
     }
 
     /// Each comes after its parent.
-    pub(crate) fn all(&self) -> Vec<Pid> {
+    pub fn all(&self) -> Vec<Pid> {
         self.walk(|_, _| {}).into_iter().map(|(pid, _)| pid).collect()
     }
 

@@ -16,6 +16,7 @@ pub(crate) struct ProcessStat {
     pub name: String,
     /// Whether it waits for a core or a disk.
     pub is_runnable: bool,
+    pub is_stopped: bool,
     pub parent: i32,
     pub group: i32,
     pub session: i32,
@@ -34,6 +35,7 @@ pub(crate) fn stat(pid: Pid) -> Option<ProcessStat> {
     Some(ProcessStat {
         name: name.escape_debug().collect(),
         is_runnable: matches!(*fields.first()?, "R" | "D"),
+        is_stopped: *fields.first()? == "T",
         parent: field(4)? as i32,
         group: field(5)? as i32,
         session: field(6)? as i32,

@@ -52,6 +52,7 @@ mod script_output;
 mod script_runs;
 mod script_steps;
 mod script_terminals;
+mod script_visits;
 mod sealing;
 mod site_path;
 mod skipping;

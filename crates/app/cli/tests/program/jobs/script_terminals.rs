@@ -179,12 +179,43 @@ fn an_atomic_shell_never_commits_half_of_what_it_has_left_running() {
     as_ada(&rig, &format!("{SRUN} --jobid 1 sh -c 'touch $TMPDIR/go' || true"));
     assert_eq!((window.exit_code(), &*read(&rig, "both")), (Some(0), "a\nb\n"));
 
-    // A shell without job control leaves it in the foreground, where the kernel hangs it up.
-    let script = "echo a > half; { sleep 1000; echo b >> half; } & exit 0";
+    // A shell without job control leaves it in the foreground, where nobody may hang it up.
+    let script = "echo a > whole; { until [ -e $TMPDIR/go ]; do sleep 0.1; done; echo b >> whole; } & exit 0";
     let mut window = Window::open(&rig, &format!("{SRUN} --atomic --pty sh -c '{script}'"));
-    window.expect("was hung up");
-    window.expect("nothing was committed");
-    assert_eq!((window.exit_code(), rig.exists("/ada/half")), (Some(1), false));
+    window.expect("waiting for");
+    as_ada(&rig, &format!("{SRUN} --jobid 2 sh -c 'touch $TMPDIR/go' || true"));
+    assert_eq!((window.exit_code(), &*read(&rig, "whole")), (Some(0), "a\nb\n"));
+
+    let mut window = Window::open(&rig, &format!("{SRUN} --atomic --pty bash -c 'echo a > >(cat; sleep 1000) > half'"));
+    window.expect("waiting for");
+    window.ask("\x03", "nothing was committed");
+    assert_eq!((window.exit_code(), rig.exists("/ada/half")), (Some(130), false));
+
+    // A shell ends its stopped jobs as it exits.
+    let mut window = Window::with_shell(&rig, &format!("{SRUN} --atomic --pty {SHELL}"));
+    window.ask("sh -c 'echo a; echo $((6 * 7 * 1001)) >&2; exec sleep 1000' > stopped", "42042");
+    window.press("\x1a");
+    window.expect("Stopped");
+    window.ask("sleep 1; exit 0", "stopped jobs");
+    window.ask("exit 0", "nothing was committed");
+    assert_eq!((window.exit_code(), rig.exists("/ada/stopped")), (Some(1), false));
+}
+
+#[test]
+fn a_command_on_a_terminal_that_has_no_shell_is_not_stopped_and_a_cancelled_shell_ends() {
+    let Some(rig) = rig(1) else { return };
+    let mut window = Window::open(&rig, &format!("{SRUN} --pty sh -c 'echo ready; read line; echo got $line'"));
+    window.expect("ready");
+    window.press("\x1a");
+    window.ask("on", "got on");
+    assert_eq!(window.exit_code(), Some(0));
+
+    let mut window = Window::with_shell(&rig, &format!("{SRUN} --pty {SHELL}"));
+    let trapping =
+        "trap \"sleep 1; echo saved > state; exit\" TERM; echo $((6 * 7 * 1001)); while :; do sleep 0.1; done";
+    window.ask(&format!("sh -c '{trapping}'"), "42042");
+    as_ada(&rig, "scancel 2");
+    assert_eq!((window.exit_code(), &*read(&rig, "state")), (Some(129), "saved\n"));
 }
 
 #[test]
@@ -227,7 +258,7 @@ fn an_allocation_holds_its_cores_for_the_steps_of_a_local_shell_and_a_waiting_sr
     assert_eq!(waiting.exit_code(), Some(1));
     shell.ask("exit 5", "Relinquishing job allocation 1");
     assert_eq!(shell.exit_code(), Some(5));
-    assert_eq!(as_ada(&rig, "sacct -nXP -o State"), "COMPLETED\nCANCELLED\n");
+    assert_eq!(as_ada(&rig, "sacct -nXP -o State"), "FAILED\nCANCELLED\n");
 }
 
 #[test]
