@@ -25,7 +25,7 @@ It costs no round trip, and is part of the transaction.
 - **The ETag is in the file's note**, which a listing brings anyway. It names the transaction that wrote it, and is ignored after any later write. So `If-Match` cannot pass over a mount's write.
   Backups do not keep notes, so a restored object has a new ETag. Headers such as `Content-Type` are in an attribute, which they do keep.
 - **A condition is an operation of the commit**, `ExpectVersion`. The body goes to datanodes first, and nothing names it until then.
-- **An overwrite keeps the file**, with its owner, mode and other names, as `cp` does.
+- **An overwrite keeps the file**, with its owner, mode and other names, as `cp` does. From 0.9.0 [it leaves other names alone](gateway-rules.md#keys).
 - **A folder that a PUT made on its way is marked, and goes with its last key.** Otherwise clients find keys that they never made. Removing every empty folder would remove those of people who use a mount.
 
 ## Listings

@@ -60,13 +60,13 @@ class Reply:
         return "".join(re.findall("<Code>(.*)</Code>", self.body.decode()))
 
 
-def send_head(method: str, url: str, headers: dict[str, str]) -> socket.socket:
+def send_head(method: str, url: str, headers: dict[str, str], version: str = "1.1") -> socket.socket:
     """Nothing tidies the URL, as a library would. Certificates are the tests' own."""
     parts = urlsplit(url)
     connection = socket.create_connection((parts.hostname, parts.port), PATIENCE_S)
     if parts.scheme == "https":
         connection = ssl._create_unverified_context().wrap_socket(connection)
-    lines = [f"{method} {url.split(parts.netloc, 1)[1]} HTTP/1.1", f"Host: {parts.netloc}"]
+    lines = [f"{method} {url.split(parts.netloc, 1)[1]} HTTP/{version}", f"Host: {parts.netloc}"]
     connection.sendall("\r\n".join([*lines, *(f"{name}: {value}" for name, value in headers.items()), "", ""]).encode())
     return connection
 
@@ -149,10 +149,10 @@ class Cluster:
     def command(self, verb: str, *words: str) -> None:
         run(PROGRAM, "cluster", verb, "--dir", self.folder, *words)
 
-    def add_user(self, name: str) -> User:
+    def add_user(self, name: str, *groups: str) -> User:
         self.count += 1
         name, file = f"{name}{self.count}", self.folder / f"{name}{self.count}.toml"
-        self.admin.pactfs("user", "add", name, "--out", file)
+        self.admin.pactfs("user", "add", name, *(f"--group={group}" for group in groups), "--out", file)
         return User(name, file)
 
     @contextmanager

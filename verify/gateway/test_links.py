@@ -206,3 +206,20 @@ def test_an_acl_opens_and_closes_a_bucket_to_keys_and_links(ada: User, eve: User
     assert {eve.send("GET", f"/{bucket}/deep/x").status, *(fetch(link).status for link in links)} == {403}
     ada.pactfs("setfacl", "-x", f"u:{eve.name}", f"/{bucket}")
     assert not is_listed()
+
+
+def test_stalled_downloads_hold_a_few_mib_each(cluster: Cluster, ada: User, bucket: str) -> None:
+    """Each says where its range ends, and so is read ahead as far as the gateway allows."""
+    size, count = 32 * MIB, 200
+    ada.put(f"/{bucket}/x", random.randbytes(size))
+    link = ada.share(f"/{bucket}/x")
+    with cluster.another_gateway() as (endpoint, process):
+
+        def peak_mib() -> int:
+            return int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
+        before, url = peak_mib(), endpoint + link.removeprefix(ada.endpoint)
+        downloads = [begin_reply(send_head("GET", url, {"Range": f"bytes=0-{size - 1}"})) for _ in range(count)]
+        for download in downloads:
+            assert len(download.read(5 * MIB)) == 5 * MIB
+        assert peak_mib() - before < 512 + 6 * count

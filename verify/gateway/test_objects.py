@@ -88,15 +88,22 @@ def test_a_prefix_that_was_closed_outlasts_its_last_key(ada: User, bucket: str, 
     assert ada.pactfs("getfacl", f"/{bucket}/closed") == before
 
 
-@pytest.mark.parametrize(("closing", "mode"), [("chmod 600", "600"), ("setfacl -m u:eve:-", "600"), ("chmod 444", "644")])
-def test_a_copy_in_parts_is_no_more_open_than_its_source(ada: User, bucket: str, closing: str, mode: str) -> None:
+@pytest.mark.parametrize(
+    ("closing", "rights"),
+    [
+        ("chmod 600", "user::rw- group::--- other::---"),
+        ("setfacl -m u:eve:-", "user::rw- user:eve:--- group::r-- mask::r-- other::r--"),
+        ("chmod 444", "user::rw- group::r-- other::r--"),
+    ],
+)
+def test_a_copy_in_parts_is_no_more_open_than_its_source(ada: User, bucket: str, closing: str, rights: str) -> None:
     ada.s3.put_object(Bucket=bucket, Key="x", Body=bytes(9 * MIB))
     ada.pactfs(*closing.split(), f"/{bucket}/x")
     # From 8 MiB up, boto3 copies in parts.
     replacing = {"Metadata": {"a": "b"}, "MetadataDirective": "REPLACE"}
     ada.s3.copy({"Bucket": bucket, "Key": "x"}, bucket, "copy", ExtraArgs=replacing)
     assert ada.s3.head_object(Bucket=bucket, Key="copy")["ETag"].endswith('-2"')
-    assert json.loads(ada.pactfs("stat", f"/{bucket}/copy", "--json"))["mode"] == int(mode, 8)
+    assert [line for line in ada.pactfs("getfacl", f"/{bucket}/copy").decode().splitlines() if line[:1] not in "#"] == rights.split()
 
 
 def test_an_etag_and_metadata_never_describe_other_bytes(ada: User, bucket: str) -> None:

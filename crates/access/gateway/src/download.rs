@@ -22,7 +22,7 @@ use crate::callers::{Admitted, Caller, own_answers};
 use crate::conditions::Conditions;
 use crate::errors::{OrS3, from_fs, is_absence, no_such_key, unexpected};
 use crate::headers::{set, text};
-use crate::object::Object;
+use crate::object::{Look, Object};
 
 /// Fetched with the first query, when the request does not say where it ends. Readers of BAM files often hang up early.
 const FIRST_BYTES_MAX: u64 = 1 << 20;
@@ -146,12 +146,20 @@ pub async fn download(admitted: &Admitted, wanted: Wanted<'_>) -> S3Result<Downl
     let fills_two = wanted.stated_bytes().is_some_and(|bytes| bytes.div_ceil(WINDOW_BYTES) == 2);
     let room = fills_two.then(|| caller.read_ahead.clone().try_acquire_owned().ok()).flatten();
     let first_bytes = wanted.first_bytes(1 + u64::from(room.is_some()));
-    let (mut object, mut first) = begin(caller, path, first_bytes).await.map_err(of_read)?;
+    // A link sends none of the headers that are kept with a file.
+    let look = if caller.info.scope == Scope::S3 { Look::Headers } else { Look::Note };
+    let mut begun = begin(caller, path, look, first_bytes).await;
+    // rclone passes in silence over a link's file whose HEAD fails, and fails if its GET does. The folder's page shows as much.
+    if wanted.is_head && caller.info.scope != Scope::S3 && begun.as_ref().is_err_and(|it| it.kind == ErrorKind::Denied)
+    {
+        begun = begin(caller, path, Look::Stat, None).await;
+    }
+    let (mut object, mut first) = begun.map_err(of_read)?;
     let (mut selection, mut files) = (wanted.select(&object)?, caller.files.clone());
     let is_all_here = bytes_in(&first) == selection.bytes_of(&object).count() as u64;
     if !is_all_here && !wanted.is_head && caller.info.scope == Scope::S3 {
         let mut results;
-        (files, results) = caller.begin_reading(&[Object::ops(path).into()]).await.or_s3()?;
+        (files, results) = caller.begin_reading(&[Object::ops(path, Look::Headers)]).await.or_s3()?;
         let kept = results.pop().ok_or_else(unexpected).flatten().and_then(Object::from_answers).map_err(of_read)?;
         if kept.stat.version() != object.stat.version() {
             (selection, first, object) = (wanted.select(&kept)?, Vec::new(), kept);
@@ -187,11 +195,10 @@ pub async fn download(admitted: &Admitted, wanted: Wanted<'_>) -> S3Result<Downl
     Ok(Download { object, status, headers, body })
 }
 
-async fn begin(caller: &Caller, path: &FsPath, range: Option<Range<u64>>) -> Result<(Object, Vec<Bytes>)> {
-    // A link sends none of the headers that are kept with a file.
-    let look = Object::ops(path).into_iter().take(if caller.info.scope == Scope::S3 { 3 } else { 2 });
+async fn begin(caller: &Caller, path: &FsPath, look: Look, range: Option<Range<u64>>) -> Result<(Object, Vec<Bytes>)> {
+    let look = Object::ops(path, look);
     let Some(Range { start, end }) = range else {
-        return Ok((Object::from_answers(caller.run(&caller.files, look.collect()).await?)?, Vec::new()));
+        return Ok((Object::from_answers(caller.run(&caller.files, look).await?)?, Vec::new()));
     };
     let range = FileRange { path: path.clone(), offset: start, length: end - start };
     let (answers, bytes) = caller.files.read_after(&caller.confined(look), range).await?;
@@ -224,17 +231,21 @@ impl Version {
         loop {
             while windows.len() < ahead && !rest.is_empty() {
                 let room = self.admitted.caller.read_ahead.clone().try_acquire_owned().ok();
-                if room.is_none() && !windows.is_empty() {
+                // With no room it holds one small window at a time.
+                if room.is_none() && !(windows.is_empty() && ready.is_empty()) {
                     break;
                 }
                 // They end at multiples of their size, so that few of a block's chunks are fetched twice.
-                let bytes = if ahead == 1 { WINDOW_BYTES / 2 } else { WINDOW_BYTES };
+                let bytes = if ahead == 1 || room.is_none() { WINDOW_BYTES / 2 } else { WINDOW_BYTES };
                 let end = (rest.start / bytes + 1).saturating_mul(bytes).min(rest.end);
                 windows.push_back((tokio::spawn(self.clone().read(rest.start..end)), room));
                 rest.start = end;
             }
-            for bytes in ready {
+            for bytes in ready.drain(..) {
                 sender.send(Ok(bytes)).await.ok()?;
+            }
+            if windows.is_empty() && !rest.is_empty() {
+                continue;
             }
             let reading;
             (reading, _held) = windows.pop_front()?;

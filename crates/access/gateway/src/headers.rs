@@ -19,11 +19,27 @@ pub fn set(headers: &mut HeaderMap, name: &str, value: impl AsRef<str>) {
     }
 }
 
+/// HTTP lets a list be sent on several lines, and a signature covers it as one. `s3s` and [`text`] take only one line.
+pub fn join_repeated(headers: &mut HeaderMap) {
+    if headers.len() > headers.keys_len() {
+        let join = |name: &HeaderName| {
+            let lines = Vec::from_iter(headers.get_all(name).iter().map(HeaderValue::as_bytes));
+            (name.clone(), HeaderValue::from_bytes(&lines.join(&b',')).expect("each line was a value"))
+        };
+        *headers = headers.keys().map(join).collect();
+    }
+}
+
+/// The names and values in the query.
+pub fn parameters(uri: &Uri) -> impl Iterator<Item = (String, String)> {
+    let decode = |text: &str| percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
+    let pairs = uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty());
+    pairs.map(|pair| pair.split_once('=').unwrap_or((pair, ""))).map(move |(name, value)| (decode(name), decode(value)))
+}
+
 /// The first value of a parameter in the query.
 pub fn parameter(uri: &Uri, name: &str) -> Option<String> {
-    let decode = |text: &str| percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
-    let mut pairs = uri.query()?.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, "")));
-    pairs.find(|(own, _)| decode(own) == name).map(|(_, value)| decode(value))
+    parameters(uri).find_map(|(own, value)| (own == name).then_some(value))
 }
 
 pub fn percent_encode(path: &str) -> Cow<'_, str> {

@@ -15,6 +15,7 @@ mod conditions;
 mod download;
 mod errors;
 mod headers;
+mod index;
 mod links;
 #[expect(unsafe_code, reason = "it calls a C library")]
 mod md5;

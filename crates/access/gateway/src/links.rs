@@ -1,26 +1,23 @@
 //! Links: a file or a tree, read-only, for whoever has its URL.
 //!
-//! The URL of a folder ends in a slash, and gives a page of its names. The coordinator keeps every path below the link's
+//! The URL of a folder ends in a slash, and gives [a page of its names](crate::index). The coordinator keeps every path below the link's
 //! own, so nothing here need be trusted for that.
-
-use std::fmt::Write;
 
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
-use pactfs_types::op::{Answer, Detail, Kind, Listing, Op};
 use pactfs_types::tokens::{Scope, TokenInfo};
-use pactfs_types::{Error, FsPath, check_name};
+use pactfs_types::{Error, check_name};
 use percent_encoding::percent_decode_str;
 use s3s::{Body, S3Error, S3ErrorCode, S3Result, s3_error};
 
-use crate::callers::{Caller, Callers};
+use crate::callers::Callers;
 use crate::download::{Download, Wanted, download};
-use crate::errors::{OrS3, from_fs, is_absence, no_such_key, unexpected};
+use crate::errors::{OrS3, from_fs, no_such_key};
 use crate::headers::{parameter, percent_encode, set};
+use crate::index::index;
 
 /// A link's URL is its gateway's, this, and its token. No bucket has the system folder's name.
 pub const LINK_URL_PREFIX: &str = "/.pactfs/share/";
-const PAGE_NAMES: u32 = 1000;
 
 /// That of a file ends in its name, by which programs tell its format.
 pub fn link_url(gateway: &str, link: &TokenInfo) -> String {
@@ -50,7 +47,7 @@ async fn serve(callers: &Callers, request: &Parts, rest: &str) -> S3Result<Respo
         false => Some(top.clone()).filter(|top| top.name() == Some(&below)).ok_or_else(no_such_key)?,
     };
     if is_folder && rest.ends_with('/') {
-        return index(&admitted.caller, &path, &below, parameter(&request.uri, "after")).await;
+        return index(admitted, path, &below, parameter(&request.uri, "after"), request.version).await;
     } else if is_folder && below.is_empty() {
         return Ok(redirect_to_folder(request));
     }
@@ -69,40 +66,6 @@ fn redirect_to_folder(request: &Parts) -> Response<Body> {
     *response.status_mut() = StatusCode::FOUND;
     set(response.headers_mut(), "location", format!("{}/", request.uri.path()));
     response
-}
-
-async fn index(caller: &Caller, path: &FsPath, below: &str, after: Option<String>) -> S3Result<Response<Body>> {
-    let list = Op::List { path: path.clone(), after, limit: PAGE_NAMES, detail: Detail::Stats };
-    let listing = match caller.run(&caller.files, vec![list]).await.map(|mut answers| answers.pop()) {
-        Ok(Some(Answer::Listing(listing))) => listing,
-        Ok(_) => return Err(from_fs(unexpected())),
-        Err(error) if is_absence(&error) => return Err(no_such_key()),
-        Err(error) => return Err(from_fs(error)),
-    };
-    let mut response = Response::new(Body::from(page(below, &listing)));
-    set(response.headers_mut(), "content-type", "text/html; charset=utf-8");
-    Ok(response)
-}
-
-fn page(below: &str, listing: &Listing) -> String {
-    let title = escape(&format!("/{below}"));
-    let mut page =
-        format!("<!doctype html>\n<meta charset=\"utf-8\">\n<title>{title}</title>\n<h1>{title}</h1>\n<table>\n");
-    for entry in listing.entries.iter().filter(|entry| !entry.kind.is_special()) {
-        let name = format!("{}{}", entry.name, if entry.kind == Kind::Dir { "/" } else { "" });
-        let size = entry.stat.as_ref().filter(|_| entry.kind == Kind::File).map(|stat| format!("{} bytes", stat.size));
-        let (href, name, size) = (percent_encode(&name), escape(&name), size.unwrap_or_default());
-        _ = writeln!(page, "<tr><td><a href=\"{href}\">{name}</a></td><td align=\"right\">{size}</td></tr>");
-    }
-    page.push_str("</table>\n");
-    if let Some(last) = listing.entries.last().filter(|_| listing.more) {
-        _ = writeln!(page, "<p><a rel=\"next\" href=\"?after={}\">More</a></p>", percent_encode(&last.name));
-    }
-    page
-}
-
-fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
 }
 
 /// The filesystem's messages name paths, owners and nodes, which an outsider is not to learn.

@@ -15,14 +15,12 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use pactfs_types::objects::{HEADERS_XATTR, headers_stamp};
 use pactfs_types::op::{Answer, AttributeChange, Kind, Op, Stat, Step, XattrChange};
 use pactfs_types::{FsPath, Result, TxnId};
 
 use crate::errors::unexpected;
 
-/// The note of a folder that was made only to hold a key. It is removed with the last key below it.
-pub const IMPLIED_FOLDER: &[u8] = b"s3 implied";
-const HEADERS_XATTR: &str = "user.s3";
 const MD5_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
 
 /// Names and values, neither with a line break.
@@ -30,8 +28,20 @@ pub type Fields = Vec<(String, String)>;
 
 pub struct Object {
     pub stat: Stat,
+    /// See [`Op::Arrival`].
+    pub arrival_ns: i64,
     note: Bytes,
     headers: Bytes,
+}
+
+/// How much to ask about an object. Each includes those before it.
+#[derive(Clone, Copy)]
+pub enum Look {
+    /// This alone takes no right to read it.
+    Stat,
+    /// With its ETag and checksums.
+    Note,
+    Headers,
 }
 
 /// What is to be kept with an object.
@@ -49,10 +59,10 @@ struct CurrentNote<'a> {
 }
 
 impl Object {
-    /// All but the first take the right to read it. A caller may leave out those at the end that it does not need.
-    pub fn ops(path: &FsPath) -> [Op; 3] {
+    pub fn ops(path: &FsPath, look: Look) -> Step {
         let path = || path.clone();
-        [Op::Stat { path: path(), follow: true }, Op::ReadNote { path: path() }, Op::ReadXattrs { path: path() }]
+        let kept = [Op::ReadNote { path: path() }, Op::ReadXattrs { path: path() }].into_iter().take(look as usize);
+        [Op::Stat { path: path(), follow: true }, Op::Arrival { path: path() }].into_iter().chain(kept).collect()
     }
 
     pub fn from_answers(answers: Vec<Answer>) -> Result<Self> {
@@ -61,6 +71,7 @@ impl Object {
         let mut object = Self::listed(stat, None);
         for answer in answers {
             match answer {
+                Answer::Time(arrival_ns) => object.arrival_ns = arrival_ns,
                 Answer::Note(note) => object.note = note,
                 Answer::Xattrs(mut all) => object.headers = all.remove(HEADERS_XATTR).unwrap_or_default(),
                 _ => return Err(unexpected()),
@@ -69,9 +80,9 @@ impl Object {
         Ok(object)
     }
 
-    /// It lacks its writer's headers.
+    /// It lacks its writer's headers, and knows nothing of the folders above it.
     pub fn listed(stat: Stat, note: Option<Bytes>) -> Self {
-        Self { stat, note: note.unwrap_or_default(), headers: Bytes::new() }
+        Self { arrival_ns: stat.ctime_ns, stat, note: note.unwrap_or_default(), headers: Bytes::new() }
     }
 
     /// Whether it is what a key names: a folder if that ends in a slash, and otherwise a file.
@@ -126,8 +137,9 @@ impl Object {
         self.fields().find_map(|(own, value)| (own == name).then_some(value))
     }
 
+    /// As in S3, when its key got these bytes. Sync tools would miss a change that set it back, as one can the mtime.
     pub fn modified(&self) -> SystemTime {
-        time_of(self.stat.mtime_ns)
+        time_of(self.arrival_ns.max(self.stat.ctime_ns))
     }
 }
 
@@ -165,7 +177,7 @@ impl Description {
             vec![Op::WriteNote { path: path.clone(), note }, Op::SetAttributes { path: path.clone(), change }];
         let given = lines(true);
         if !given.is_empty() {
-            let change = XattrChange::Set(format!("{} {mtime_ns}\n{given}", self.size).into());
+            let change = XattrChange::Set((headers_stamp(self.size, mtime_ns) + &given).into());
             ops.push(Op::ChangeXattr { path: path.clone(), name: HEADERS_XATTR.to_owned(), change });
         }
         ops

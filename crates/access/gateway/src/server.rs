@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::body::{BodyLog, RawBody};
 use crate::callers::Callers;
-use crate::headers::text;
+use crate::headers::{join_repeated, text};
 use crate::links::{self, LINK_URL_PREFIX};
 
 const CONNECTIONS_MAX: usize = 4096;
@@ -183,10 +183,11 @@ impl Shared {
         timeout(LINGER_TIME_MAX, lingering).await.ok().map(drop)
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response<Body> {
+    async fn answer(&self, mut request: Request<Incoming>) -> Response<Body> {
+        join_repeated(request.headers_mut());
         let (is_link, is_get) = (request.uri().path().starts_with(LINK_URL_PREFIX), request.method() == Method::GET);
         let origin = request.headers().get("origin").filter(|origin| self.admits(origin, is_link)).cloned();
-        let has_body = !request.body().is_end_stream();
+        let (has_body, expects) = (!request.body().is_end_stream(), request.headers().contains_key("expect"));
         let answered = match *request.method() {
             Method::OPTIONS if origin.is_some() => Ok(preflight(request.headers(), is_link)),
             Method::OPTIONS => {
@@ -208,7 +209,8 @@ impl Shared {
         let length = text(response.headers(), "content-length").filter(|_| is_get).and_then(|it| it.parse().ok());
         self.bytes_out.fetch_add(length.unwrap_or(0), Relaxed);
         // `hyper` hangs up if a body is left unread. A client that is not told would send its next request into that.
-        if has_body && !response.status().is_success() {
+        // With no body to ask for it sends no `100 Continue`, and some releases of botocore then take this answer for the next too.
+        if if has_body { !response.status().is_success() } else { expects } {
             response.headers_mut().insert("connection", HeaderValue::from_static("close"));
         }
         protect(response.headers_mut(), origin, is_link);
@@ -229,14 +231,22 @@ impl Shared {
         if let Some(refusal) = log.and_then(|log| log.refusal.lock().take()) {
             return Err(refusal);
         }
-        if let Some(status) = response.extensions_mut().remove::<StatusCode>() {
-            *response.status_mut() = status;
+        match response.extensions_mut().remove::<StatusCode>() {
+            Some(status) => *response.status_mut() = status,
+            None => escape_carriage_returns(response.body_mut()),
         }
         Ok(response)
     }
 
     fn admits(&self, origin: &HeaderValue, is_link: bool) -> bool {
         (is_link && self.origins.is_empty()) || self.origins.iter().any(|allowed| allowed == "*" || origin == allowed)
+    }
+}
+
+/// For a body of XML, whose parser would read a bare one as a line feed. `s3s` writes them only as parts of keys.
+fn escape_carriage_returns(body: &mut Body) {
+    if let Some(xml) = body.bytes().filter(|xml| xml.contains(&b'\r')) {
+        *body = Body::from(Vec::from_iter(xml.split(|&byte| byte == b'\r')).join(&b"&#13;"[..]));
     }
 }
 

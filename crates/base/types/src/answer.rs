@@ -46,6 +46,8 @@ pub enum Answer {
     Changed(ChangedInodes),
     /// In order, and each once.
     Paths(Vec<FsPath>),
+    /// In nanoseconds since 1970. Since format 9.
+    Time(i64),
 }
 
 /// A file as the snapshot has it, without the transaction's own writes. With this a client finds bytes by itself: any that

@@ -15,3 +15,8 @@ pub fn is_draft_name(name: &str) -> bool {
 pub fn is_draft_folder(name: &str, kind: Kind, mode: u16) -> bool {
     kind == Kind::Dir && mode & 0o777 == 0o700 && is_draft_name(name)
 }
+
+/// Whether this is a draft, or the folder in which the connector for Spark stages a job's files.
+pub fn is_unfinished_work(name: &str, kind: Kind, mode: u16) -> bool {
+    is_draft_folder(name, kind, mode) || (kind == Kind::Dir && mode & 0o077 == 0 && name.starts_with(".spark-staging-"))
+}

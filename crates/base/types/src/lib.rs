@@ -31,6 +31,7 @@ mod ids;
 mod kind;
 pub mod metadata_backup;
 pub mod namenodes;
+pub mod objects;
 pub mod op;
 pub mod open_files;
 mod path;

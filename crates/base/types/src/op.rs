@@ -390,6 +390,29 @@ pub enum Op {
     Umask(u16),
     /// Says how far the sizes that the rest of its step is told count as read. Since format 8.
     UseSizes(SizeUse),
+    /// As `Mkdir` with `parents`, and marks each folder that it makes as [implied](crate::objects::IMPLIED_FOLDER). Since format 9.
+    ImplyFolders {
+        path: FsPath,
+    },
+    /// Sees to it that a write to `path` reaches no other name. A symbolic link, or a file that has other names, gives way to a new
+    /// file with the owner and permissions of the one that it showed. That takes the right to write it. A link that leads
+    /// nowhere is removed. Since format 9.
+    Detach {
+        path: FsPath,
+        with_bytes: bool,
+    },
+    /// Makes a file or folder at `to` that lets in nobody whom `from` keeps out. `with_bytes` it is a clone, and the name must be free.
+    /// Otherwise it is empty and its owner may fill it, and whatever has the name already is left. Since format 9.
+    Imitate {
+        from: FsPath,
+        to: FsPath,
+        with_bytes: bool,
+    },
+    /// Since when `path` has led to what it does: the latest ctime of its file and of the links on the way, or move of a folder there.
+    /// Unlike an mtime, that does not go back when something older takes the path. It is not validated. Since format 9.
+    Arrival {
+        path: FsPath,
+    },
 }
 
 /// Nothing is stored below this.
@@ -440,6 +463,7 @@ impl Op {
                 | Self::Umask(_)
                 | Self::UseSizes(_)
                 | Self::ExpectVersion { .. }
+                | Self::Arrival { .. }
         )
     }
 

@@ -9,7 +9,9 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pactfs_types::op::{FILE_BYTES_MAX, Kind};
+use pactfs_types::batch::RowValue;
+use pactfs_types::objects::{HEADERS_XATTR, headers_stamp};
+use pactfs_types::op::{FILE_BYTES_MAX, Kind, Xattrs};
 use pactfs_types::{BlockId, Error, Format, InodeId, Result, TxnId};
 
 use crate::limits::{COMMIT_BYTES_MAX, too_large};
@@ -20,7 +22,7 @@ use crate::rows::quotas::subject_of;
 use crate::rows::staged::{Staged, staged_key};
 use crate::rows::tombstones::{Loss, Tombstone, Turn};
 use crate::rows::trees::{FolderQuota, folder_of};
-use crate::rows::{DirEntry, Inode, InodeActivity, add};
+use crate::rows::{DirEntry, Inode, InodeActivity, add, xattrs_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{Block, NewBlock, References};
 use crate::sequencer::compaction::FILLED_HOLE_BYTES_MAX;
@@ -178,6 +180,9 @@ impl Draft {
         transaction.regraded(merge).for_each(|(folder, before)| self.narrow_removers(folder, before));
         transaction.shifts(merge).for_each(|(file, folder, shift)| self.shift_home(file, folder, shift));
         let mut references = built.references.clone();
+        for (&file, change) in files.iter().filter(|(file, _)| !transaction.made(**file)) {
+            self.drop_outdated_headers(file, change.old.size);
+        }
         for (inode, touch) in transaction.touches(merge) {
             let fragments = files.get(&inode).map(|change| self.apply_file(inode, change, &mut references));
             let fragments = fragments.or(built.files.get(&inode).copied()).unwrap_or(0);
@@ -189,6 +194,16 @@ impl Draft {
         }
         for file in self.settle(references) {
             self.queue_fragmented(file);
+        }
+    }
+
+    /// Removes the S3 headers that describe a file's old bytes. Call it before the file's activity is merged.
+    fn drop_outdated_headers(&mut self, file: InodeId, old_size: u64) {
+        let Some(mut xattrs) = self.view().get::<Xattrs>(&xattrs_key(file)) else { return };
+        let stamp = self.view().activity(file).mtime_ns.map(|mtime_ns| headers_stamp(old_size, mtime_ns));
+        if xattrs.remove(HEADERS_XATTR).zip(stamp).is_some_and(|(headers, stamp)| headers.starts_with(stamp.as_bytes()))
+        {
+            self.write(xattrs_key(file), (!xattrs.is_empty()).then(|| RowValue::encoding(&xattrs)));
         }
     }
 

@@ -10,27 +10,12 @@ use s3s::validation::NameValidation;
 use s3s::{S3Result, s3_error};
 
 use super::place::is_bucket_name;
+use super::understood;
 use crate::callers::Callers;
 use crate::errors::from_fs;
 use crate::headers::{parameter, text};
 
 const PRESIGNED_SECONDS_MAX: u32 = 7 * 24 * 3600;
-
-/// Headers that ask for what we do not do, by how their names begin, each with the values that ask for nothing. To ignore
-/// one would let a client believe that its object is encrypted, locked or public.
-const NOT_OFFERED: [(&str, &[&str]); 11] = [
-    ("x-amz-acl", &["", "private", "bucket-owner-full-control"]),
-    ("x-amz-bucket-object-lock-enabled", &["false", "False"]),
-    ("x-amz-copy-source-server-side-encryption", &[]),
-    ("x-amz-expected-bucket-owner", &[]),
-    ("x-amz-grant-", &[]),
-    ("x-amz-object-lock-", &[]),
-    ("x-amz-server-side-encryption", &[]),
-    ("x-amz-storage-class", &["", "STANDARD"]),
-    ("x-amz-tagging", &["", "COPY", "REPLACE"]),
-    ("x-amz-website-redirect-location", &[]),
-    ("x-amz-write-offset-bytes", &[]),
-];
 
 pub struct Access(pub Arc<Callers>);
 
@@ -48,7 +33,8 @@ impl S3Access for Access {
         let unsigned = || s3_error!(AccessDenied, "requests must be signed; `pactfs s3-key add` makes a key");
         let caller = self.0.find(&request.credentials().ok_or_else(unsigned)?.access_key).await?;
         check_signature_covers(request.uri(), request.headers())?;
-        check_offered(request.uri(), request.headers())?;
+        let in_query = understood::check(request.s3_op().name(), request.method(), request.uri(), request.headers())?;
+        request.extensions_mut().insert(in_query);
         request.extensions_mut().insert(caller.admit()?);
         Ok(())
     }
@@ -98,16 +84,4 @@ fn check_signature_covers(uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
         Some(name) => Err(s3_error!(AccessDenied, "the header {name} is not signed")),
         None => Ok(()),
     }
-}
-
-fn check_offered(uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
-    for (name, value) in headers {
-        let asks = |(start, harmless): &(&str, &[&str])| {
-            name.as_str().starts_with(start) && harmless.iter().all(|it| value != it)
-        };
-        if NOT_OFFERED.iter().any(asks) {
-            return Err(s3_error!(NotImplemented, "what {name} asks for is not offered"));
-        }
-    }
-    super::place::check_version(parameter(uri, "versionId").as_deref())
 }

@@ -5,24 +5,24 @@ use std::ops::Range;
 use http::HeaderMap;
 use pactfs_client::Transaction;
 use pactfs_types::FsPath;
-use pactfs_types::op::{IfExists, Op, Step};
+use pactfs_types::op::{Op, Removal, Step};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{check_version, find_bucket, path_of};
 use super::receive::{BODY_BYTES_MAX, given_fields};
-use super::target::Target;
+use super::target::{NewPermissions, Target};
 use super::uploads::{Upload, share_range};
 use crate::callers::{Admitted, Caller};
 use crate::conditions::Conditions;
-use crate::errors::{from_fs, is_absence, no_such_key};
+use crate::errors::{OrS3, from_fs, is_absence, no_such_key};
 use crate::headers::text;
-use crate::object::{Description, Object, is_given_by_users, now_ns, time_of};
+use crate::object::{Description, Look, Object, is_given_by_users, now_ns, time_of};
 
 pub async fn object(
     Admitted { caller, .. }: &Admitted,
     S3Request { input, headers, .. }: S3Request<dto::CopyObjectInput>,
 ) -> S3Result<S3Response<dto::CopyObjectOutput>> {
-    let (from, to) = (source_path(caller, &input.copy_source).await?, path_of(&input.bucket, &input.key)?);
+    let (from, to) = (source_path(caller, &headers).await?, path_of(&input.bucket, &input.key)?);
     let given =
         (text(&headers, "x-amz-metadata-directive") == Some("REPLACE")).then(|| given_fields(&headers)).transpose()?;
     if from == to && given.is_none() {
@@ -41,16 +41,20 @@ pub async fn object(
             kept.map(|(name, value)| (name.to_owned(), value.to_owned())).chain(given.iter().flatten().cloned());
         let description = Description { size: source.stat.size, etag: source.etag(), fields: fields.collect() };
         let (mut ops, written_by) = match &target.existing {
-            Some(existing) if existing.stat.inode == source.stat.inode => (Step::new(), source.stat.changed_by),
-            // A new file gets the source's mode, so the copy of a private one is private.
             None if !to.must_be_folder() => {
-                let clone = Op::Clone { from: from.clone(), to: to.clone(), recursive: false };
-                ([target.make_folders(), vec![clone]].concat(), txn.id())
+                let clone = Op::Imitate { from: from.clone(), to: to.clone(), with_bytes: true };
+                ([target.make_way(false), vec![clone]].concat(), txn.id())
             }
-            _ => (
-                target.make_empty(None).into_iter().chain(share_range(&from, 0..source.stat.size, &to, 0)).collect(),
-                txn.id(),
-            ),
+            // It has the bytes already.
+            Some(existing) if existing.stat.inode == source.stat.inode && !to.must_be_folder() => {
+                caller.run(&txn, target.make_way(true)).await.or_s3()?;
+                let own = caller.run(&txn, Object::ops(&to, Look::Stat)).await.and_then(Object::from_answers);
+                (Step::new(), own.or_s3()?.stat.changed_by)
+            }
+            _ => {
+                let bytes = share_range(&from, 0..source.stat.size, &to, 0);
+                (target.make_empty(NewPermissions::Like(&from)).into_iter().chain(bytes).collect(), txn.id())
+            }
         };
         // A clone has its source's headers. If it is write-protected too, they can only be kept, along with their time.
         let is_protected = target.existing.is_none() && given.is_none() && source.stat.mode & 0o200 == 0;
@@ -70,19 +74,24 @@ pub async fn part(
     S3Request { input, headers, .. }: S3Request<dto::UploadPartCopyInput>,
 ) -> S3Result<S3Response<dto::UploadPartCopyOutput>> {
     let upload = Upload::named(caller, &path_of(&input.bucket, &input.key)?, &input.upload_id)?;
-    let (from, to) = (source_path(caller, &input.copy_source).await?, upload.part(input.part_number)?);
+    let (from, to) = (source_path(caller, &headers).await?, upload.part(input.part_number)?);
     let copy = async |txn: Transaction| {
         upload.describe(caller, &txn).await?;
         let source = read_source(caller, &txn, &from, &headers).await?;
+        if from.must_be_folder() {
+            return Err(s3_error!(InvalidArgument, "a key that ends in a slash is a folder, which holds no bytes"));
+        }
         let range = range_to_copy(input.copy_source_range.as_deref(), source.stat.size)?;
         // The MD5 of a range is not known without reading it. This is as unique.
         let etag = match source.etag() {
             etag if range == (0..source.stat.size) && !etag.contains('-') => etag,
             etag => blake3::hash(format!("{etag} {range:?}").as_bytes()).to_hex()[..32].to_owned(),
         };
-        let fields = vec![(super::multipart::SOURCE_MODE_FIELD.to_owned(), format!("{:o}", source.stat.plain_mode()))];
+        let fields = vec![(super::multipart::SOURCE_MODE_FIELD.to_owned(), format!("{:o}", source.stat.mode))];
         let (description, mtime_ns) = (Description { size: range.end - range.start, etag, fields }, now_ns());
-        let mut ops = vec![Op::Create { path: to.clone(), if_exists: IfExists::Truncate, mode: None }];
+        // The part carries its source's permissions to the object, so an earlier one of that number must go.
+        caller.run_each(&txn, vec![vec![Op::Remove { path: to.clone(), what: Removal::File }]]).await.or_s3()?;
+        let mut ops = vec![Op::Imitate { from: from.clone(), to: to.clone(), with_bytes: false }];
         ops.extend(share_range(&from, range, &to, 0).chain(description.ops(&to, txn.id(), mtime_ns)));
         Ok((ops, (description.etag, mtime_ns)))
     };
@@ -93,8 +102,10 @@ pub async fn part(
 }
 
 /// Fails unless its bucket exists.
-async fn source_path(caller: &Caller, source: &dto::CopySource) -> S3Result<FsPath> {
-    let dto::CopySource::Bucket { bucket, key, version_id } = source else {
+async fn source_path(caller: &Caller, headers: &HeaderMap) -> S3Result<FsPath> {
+    // As in a form, and in Amazon's S3, a plus is a space. `s3s` does not read it so.
+    let source = dto::CopySource::parse(&text(headers, "x-amz-copy-source").unwrap_or_default().replace('+', "%20"));
+    let Ok(dto::CopySource::Bucket { bucket, key, version_id }) = &source else {
         return Err(s3_error!(NotImplemented, "name the source as BUCKET/KEY"));
     };
     let path = check_version(version_id.as_deref()).and(path_of(bucket, key))?;
@@ -102,7 +113,7 @@ async fn source_path(caller: &Caller, source: &dto::CopySource) -> S3Result<FsPa
 }
 
 async fn read_source(caller: &Caller, txn: &Transaction, path: &FsPath, headers: &HeaderMap) -> S3Result<Object> {
-    let source = match caller.run(txn, Object::ops(path).into()).await.and_then(Object::from_answers) {
+    let source = match caller.run(txn, Object::ops(path, Look::Headers)).await.and_then(Object::from_answers) {
         Ok(source) if source.suits(path) => source,
         Err(error) if !is_absence(&error) => return Err(from_fs(error)),
         _ => return Err(no_such_key()),

@@ -10,18 +10,19 @@ use bytes::Bytes;
 use http::HeaderMap;
 use pactfs_client::{Files, Transaction};
 use pactfs_types::acl::Acls;
+use pactfs_types::objects::IMPLIED_FOLDER;
 use pactfs_types::op::{Answer, Detail, Kind, Op, Removal, Stat, Step};
 use pactfs_types::{ErrorKind, FsPath, Result};
 use s3s::{S3Error, S3Request, S3Response, S3Result, dto, s3_error};
 
-use super::place::{check_version, find_bucket, path_of, stat_folder};
+use super::place::{by_no_link, check_version, find_bucket, path_of, stat_folder};
 use crate::body::BodyLog;
 use crate::callers::{Admitted, Caller};
 use crate::checksums::{Algorithm, Hasher};
 use crate::conditions;
 use crate::errors::{OrS3, from_fs, is_absence};
 use crate::headers::text;
-use crate::object::{IMPLIED_FOLDER, Object};
+use crate::object::{Look, Object};
 
 /// As in S3.
 const KEYS_MAX: usize = 1000;
@@ -93,15 +94,14 @@ pub async fn many(
     Ok(S3Response::new(dto::DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() }))
 }
 
-/// Gives the refusal of each, if it has one. As in S3, deleting what does not exist succeeds.
+/// Gives the refusal of each, if it has one. As in S3, deleting what does not exist succeeds, unless there is a condition.
 async fn delete(caller: &Caller, bucket: &str, deletions: &[Deletion]) -> S3Result<Vec<Option<S3Error>>> {
     find_bucket(caller, bucket).await?;
     let refusals = caller.transact(|txn| delete_within(caller, txn, deletions)).await?;
-    let folder_of = |it: &Deletion| {
-        if it.path.must_be_folder() { Some(it.path.clone().without_final_slash()) } else { it.path.parent() }
-    };
+    let folders_of =
+        |it: &Deletion| [it.path.must_be_folder().then(|| it.path.clone().without_final_slash()), it.path.parent()];
     // The keys are gone whatever becomes of this. What it leaves shows in listings, and can be deleted.
-    _ = prune(caller, deletions.iter().filter_map(folder_of).collect()).await;
+    _ = prune(caller, deletions.iter().flat_map(folders_of).flatten().collect()).await;
     Ok(refusals)
 }
 
@@ -114,12 +114,13 @@ async fn delete_within(
     let mut is_marker = vec![false; deletions.len()];
     let looked_at = Vec::from_iter((0..deletions.len()).filter(|&nth| deletions[nth].needs_look()));
     if !looked_at.is_empty() {
-        let looks = looked_at.iter().map(|&nth| Object::ops(&deletions[nth].path).into()).collect();
+        let looks = looked_at.iter().map(|&nth| Object::ops(&deletions[nth].path, Look::Note)).collect();
         for (nth, result) in looked_at.into_iter().zip(caller.run_each(&txn, looks).await.or_s3()?) {
             match result.and_then(Object::from_answers) {
                 Ok(object) if deletions[nth].allows(&object) => is_marker[nth] = object.is_marker(),
                 Ok(_) => refusals[nth] = Some(conditions::failed()),
-                Err(error) => refusals[nth] = (!is_absence(&error)).then(|| from_fs(error)),
+                Err(error) if !is_absence(&error) => refusals[nth] = Some(from_fs(error)),
+                Err(_) => refusals[nth] = deletions[nth].is_conditional().then(conditions::failed),
             }
         }
     }
@@ -128,7 +129,8 @@ async fn delete_within(
     order.sort_by_key(|&nth| std::cmp::Reverse(&deletions[nth].path));
     let remove = |&nth: &usize| {
         let path = deletions[nth].path.clone();
-        vec![Op::Remove { what: if path.must_be_folder() { Removal::EmptyFolder } else { Removal::File }, path }]
+        let what = if path.must_be_folder() { Removal::EmptyFolder } else { Removal::File };
+        vec![by_no_link(&path), Op::Remove { what, path }]
     };
     let (results, mut unmark) = (caller.run_each(&txn, order.iter().map(remove).collect()).await.or_s3()?, Step::new());
     for (nth, error) in order.into_iter().zip(results).filter_map(|(nth, result)| Some((nth, result.err()?))) {
@@ -143,11 +145,16 @@ async fn delete_within(
 
 impl Deletion {
     fn needs_look(&self) -> bool {
-        self.path.must_be_folder() || self.etag.is_some() || self.size.is_some() || self.modified.is_some()
+        self.path.must_be_folder() || self.is_conditional()
+    }
+
+    fn is_conditional(&self) -> bool {
+        self.etag.is_some() || self.size.is_some() || self.modified.is_some()
     }
 
     fn allows(&self, object: &Object) -> bool {
-        self.etag.as_ref().is_none_or(|etags| conditions::lists(etags, &object.etag()))
+        (object.suits(&self.path) || !self.is_conditional())
+            && self.etag.as_ref().is_none_or(|etags| conditions::lists(etags, &object.etag()))
             && self.size.is_none_or(|size| size as u64 == object.stat.size)
             && self.modified.as_ref().is_none_or(|time| *time == object.modified().into())
     }
@@ -176,6 +183,7 @@ async fn needless(caller: &Caller, files: &Files, folders: Vec<FsPath>) -> Resul
     }
     let look = |path: &FsPath| {
         vec![
+            by_no_link(path),
             Op::ReadNote { path: path.clone() },
             Op::List { path: path.clone(), after: None, limit: 1, detail: Detail::Names },
             stat_folder(path),
@@ -185,7 +193,7 @@ async fn needless(caller: &Caller, files: &Files, folders: Vec<FsPath>) -> Resul
     let results = caller.run_each(files, folders.iter().map(look).collect()).await?;
     let mut needless = Vec::new();
     for (path, result) in folders.into_iter().zip(results) {
-        if let Ok([Answer::Note(note), Answer::Listing(names), Answer::Stat(folder), Answer::Stat(above)]) =
+        if let Ok([_, Answer::Note(note), Answer::Listing(names), Answer::Stat(folder), Answer::Stat(above)]) =
             result.as_deref()
             && note == IMPLIED_FOLDER
             && names.entries.is_empty()
@@ -197,12 +205,13 @@ async fn needless(caller: &Caller, files: &Files, folders: Vec<FsPath>) -> Resul
     Ok(needless)
 }
 
-/// Whether the caller's next PUT would give it the permissions that it has. One that its owner has closed must not come back open.
+/// Whether the caller's next PUT would give it the permissions, copies and coding that it has. One that its owner has closed must not come back open.
 async fn is_as_new(caller: &Caller, folder: &Stat, above: &Stat) -> Result<bool> {
     let (mode, acls) = above.acls.bequest(Kind::Dir, 0o777).unwrap_or((USUAL_FOLDER_MODE, Acls::NONE));
     let inherits_group = above.mode & SET_GROUP_ID;
     Ok(match (folder.mode, &folder.acls) == (mode | inherits_group, &acls) {
         false => false,
+        true if (folder.copies, folder.coding) != (above.copies, above.coding) => false,
         true if inherits_group != 0 => folder.group == above.group,
         // With the usual mode, its group has only everybody's rights.
         true => acls.is_none() || folder.group == caller.client.whoami().await?.primary_group(),

@@ -1,7 +1,7 @@
 //! The S3 API, on `s3s`, which parses requests and verifies their signatures. This file routes each operation.
 //!
 //! A bucket is a folder in the top folder, and a key is the path below it. A key that ends in a slash is a folder.
-//! Any operation that is not named here is answered with `NotImplemented`.
+//! Whatever is not [`understood`] is answered with `NotImplemented`.
 
 mod access;
 mod buckets;
@@ -14,6 +14,7 @@ mod place;
 mod put;
 mod receive;
 mod target;
+mod understood;
 mod uploads;
 mod walk;
 
@@ -24,6 +25,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
 use self::access::Access;
+use self::understood::HeadersInQuery;
 use crate::body::XML_BYTES_MAX;
 use crate::callers::{Admitted, Callers};
 
@@ -45,6 +47,7 @@ macro_rules! route {
         impl S3 for Operations {
             $(async fn $operation(&self, mut request: S3Request<dto::$input>) -> S3Result<S3Response<dto::$output>> {
                 let admitted = request.extensions.remove::<Admitted>().expect("every request has passed the access check");
+                request.headers.extend(request.extensions.remove::<HeadersInQuery>().unwrap_or_default().0);
                 match $handler(&admitted, request).await {
                     Err(error) => Err(admitted.caller.explain(error).await),
                     answered => answered,

@@ -7,7 +7,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{find_bucket, path_of};
 use super::receive::{BODY_BYTES_MAX, given_fields, receive, stated_length};
-use super::target::Target;
+use super::target::{NewPermissions, Target};
 use super::uploads::{PARTS_MAX, Upload, of_upload, path_field, share_range};
 use crate::callers::{Admitted, Caller};
 use crate::checksums::{Algorithm, checksum_field};
@@ -16,7 +16,7 @@ use crate::download::PARTS_FIELD;
 use crate::errors::OrS3;
 use crate::headers::{percent_encode, text};
 use crate::md5::Md5;
-use crate::object::{Description, Object, is_given_by_users, now_ns};
+use crate::object::{Description, Look, Object, is_given_by_users, now_ns};
 
 /// As in S3, for all parts but the last.
 const PART_BYTES_MIN: u64 = 5 << 20;
@@ -26,7 +26,7 @@ const PARTS_FIELD_BYTES_MAX: usize = 1024;
 const UPLOAD_FIELD: &str = "upload";
 const ALGORITHM_FIELD: &str = "x-amz-checksum-algorithm";
 const TYPE_FIELD: &str = "x-amz-checksum-type";
-/// The field of a copied part's note that has, in octal, the widest mode that lets in nobody whom its source keeps out.
+/// The field of a copied part's note that has its source's mode, in octal.
 pub const SOURCE_MODE_FIELD: &str = "source-mode";
 const FULL_OBJECT: &str = "FULL_OBJECT";
 
@@ -108,7 +108,8 @@ pub async fn complete(
     let Description { etag, fields, .. } =
         match caller.transact(|txn| assemble(caller, txn, &request, &upload, &path)).await {
             Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
-                let object = caller.run(&caller.files, Object::ops(&path).into()).await.and_then(Object::from_answers);
+                let object =
+                    caller.run(&caller.files, Object::ops(&path, Look::Headers)).await.and_then(Object::from_answers);
                 let object = object.ok().filter(|it| it.field(UPLOAD_FIELD) == Some(upload_id)).ok_or(error)?;
                 let fields = object.fields().map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
                 Description { size: object.stat.size, etag: object.etag(), fields }
@@ -141,9 +142,15 @@ async fn assemble(
     let stored = upload.parts(caller, &txn, 0, PARTS_MAX as usize).await?;
     let parts = choose_parts(request.input.multipart_upload.as_ref(), &stored)?;
     let description = describe_whole(request, upload, &begun, &parts)?;
-    let mut ops = Target::look(caller, &txn, path.clone(), &Conditions::of(&request.headers, ""))
-        .await?
-        .make_empty(mode_of(&parts));
+    let copied = Vec::from_iter(parts.iter().copied().filter(|(_, part)| part.field(SOURCE_MODE_FIELD).is_some()));
+    let model = least_open(&copied).map(|(number, _)| upload.part(*number)).transpose()?;
+    let permissions = match &model {
+        Some(model) => NewPermissions::Like(model),
+        None if copied.is_empty() => NewPermissions::Usual,
+        None => NewPermissions::Private,
+    };
+    let target = Target::look(caller, &txn, path.clone(), &Conditions::of(&request.headers, "")).await?;
+    let mut ops = target.make_empty(permissions);
     let mut offset = 0;
     for (number, part) in parts {
         ops.extend(share_range(&upload.part(*number)?, 0..part.stat.size, path, offset));
@@ -158,12 +165,15 @@ async fn assemble(
     Ok((ops, description))
 }
 
-/// Clients copy a large object in parts, and that must not open it. `None` if no part was copied.
-fn mode_of(parts: &[&(i32, Object)]) -> Option<u16> {
-    let modes = parts.iter().map(|(_, part)| u16::from_str_radix(part.field(SOURCE_MODE_FIELD)?, 8).ok());
-    let is_copy = modes.clone().any(|mode| mode.is_some());
-    // Its headers can be stored only if its owner may write it.
-    is_copy.then(|| modes.fold(0o777, |all, mode| all & mode.unwrap_or(0o644)) | 0o600)
+/// Clients copy a large object in parts, and that must not open it. Gives a copied part that is no more open than any source.
+fn least_open<'a>(copied: &[&'a (i32, Object)]) -> Option<&'a (i32, Object)> {
+    let least @ (_, Object { stat, .. }) = *copied.iter().min_by_key(|(_, part)| part.stat.mode.count_ones())?;
+    let is_within = |(_, part): &&(i32, Object)| {
+        let allowed = part.stat.permissions().mode_of_copy(Some(&stat.group), &stat.acls);
+        let source_mode = part.field(SOURCE_MODE_FIELD).and_then(|mode| u16::from_str_radix(mode, 8).ok());
+        stat.mode & 0o077 & !(allowed & source_mode.unwrap_or(0)) == 0
+    };
+    copied.iter().all(is_within).then_some(least)
 }
 
 /// Those of the `stored` parts that the request lists, if they are as it says.

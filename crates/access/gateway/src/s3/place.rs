@@ -1,7 +1,7 @@
 //! From buckets and keys to paths.
 
 use pactfs_types::op::{Answer, Fields, Op, SYSTEM_FOLDER, Stat, StepResult};
-use pactfs_types::{FsPath, NAME_BYTES_MAX, check_name};
+use pactfs_types::{Error, FsPath, NAME_BYTES_MAX, Result, check_name};
 use s3s::{S3Result, s3_error};
 
 use crate::callers::Caller;
@@ -23,14 +23,22 @@ pub fn path_of(bucket: &str, key: &str) -> S3Result<FsPath> {
             KeyTooLongError,
             "a key has at most {KEY_BYTES_MAX} bytes, and {NAME_BYTES_MAX} between two slashes"
         ))
-    } else if key.split_terminator('/').any(|name| check_name(name).is_err()) {
-        Err(s3_error!(
-            InvalidArgument,
-            "a key is a path, so no part of it may be empty, `.` or `..`, or hold a zero byte"
-        ))
     } else {
-        format!("/{bucket}/{key}").parse().or_s3()
+        path_of_any_length(bucket, key).or_s3()
     }
+}
+
+/// For listings, which show even the files whose keys are too long to be asked for.
+pub fn path_of_any_length(bucket: &str, key: &str) -> Result<FsPath> {
+    if key.split_terminator('/').any(|name| check_name(name).is_err()) {
+        return Err(Error::invalid("a key is a path, so no part of it may be empty, `.` or `..`, or hold a zero byte"));
+    }
+    format!("/{bucket}/{key}").parse()
+}
+
+/// Has the rest of a step follow no symbolic link on the way to `path`, since a write by one would change another key.
+pub fn by_no_link(path: &FsPath) -> Op {
+    Op::Confine { depth: path.names().count() as u16 - u16::from(!path.must_be_folder()) }
 }
 
 /// An object has one version, which S3 calls `null`.

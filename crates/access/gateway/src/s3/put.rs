@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{find_bucket, path_of};
 use super::receive::{given_fields, receive, stated_length};
-use super::target::Target;
+use super::target::{NewPermissions, Target};
 use crate::callers::Admitted;
 use crate::conditions::{self, Conditions};
 use crate::errors::{OrS3, from_fs};
@@ -33,7 +33,7 @@ pub async fn put(
     let received = receive(&change, &request, body, Some(target.copies), None).await?;
     let (txn, headers) = (change.own_transaction().expect("it is part of no other"), received.headers());
     let describe = received.describe(fields).ops(&target.path, txn, now_ns());
-    change.extend(caller.confined(target.make_empty(None)));
+    change.extend(caller.confined(target.make_empty(NewPermissions::Usual)));
     received.write_to(&mut change, &target.path).await?;
     change.extend(describe);
     match change.apply().await {
@@ -41,6 +41,10 @@ pub async fn put(
         Err(error) if error.kind == ErrorKind::Exists && !conditions.are_none() => Err(conditions::failed()),
         Err(error) if error.kind == ErrorKind::NotFound => {
             Err(find_bucket(caller, &request.input.bucket).await.err().unwrap_or_else(|| from_fs(error)))
+        }
+        // A commit that had to wait for copies or for a new coordinator is not run again. Its rival may have won the race.
+        Err(error) if error.kind == ErrorKind::Conflict => {
+            Target::look(caller, &caller.files, target.path, &conditions).await.and(Err(from_fs(error)))
         }
         Err(error) => Err(from_fs(error)),
     }

@@ -44,7 +44,8 @@ pub fn stated_length(headers: &HeaderMap) -> S3Result<Option<u64>> {
     let is_chunked = text(headers, "x-amz-content-sha256").is_some_and(|it| it.starts_with("STREAMING-"));
     let stated = text(headers, if is_chunked { "x-amz-decoded-content-length" } else { "content-length" });
     match stated.map(str::parse) {
-        None => Ok(None),
+        None if headers.contains_key("transfer-encoding") => Ok(None),
+        None => Err(s3_error!(MissingContentLength, "state the body's length, or send it in chunks")),
         Some(Ok(length @ ..=BODY_BYTES_MAX)) => Ok(Some(length)),
         Some(Ok(_)) => Err(too_large()),
         Some(Err(_)) => Err(s3_error!(InvalidArgument, "the body's length is no number")),

@@ -1,19 +1,29 @@
 //! Where an object is about to be written: what is there now, and the operations that make room for it.
 //!
-//! An object that exists is overwritten in place, as by `pactfs put`. So it keeps its owner and its mode, and it takes the
-//! right to write that file.
+//! A write changes its own key and no other. An object that exists is overwritten in place, as by `pactfs put`, unless other
+//! keys show the same file: then it is [detached](Op::Detach) first. Either way it keeps its owner and its permissions, and
+//! that takes the right to write it.
 
-use bytes::Bytes;
 use pactfs_client::Files;
 use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Step};
+use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath};
 use s3s::S3Result;
 
-use super::place::{found_bucket, stat_folder};
+use super::place::{by_no_link, found_bucket, stat_folder};
 use crate::callers::Caller;
 use crate::conditions::Conditions;
 use crate::errors::{OrS3, from_fs, is_absence};
-use crate::object::{IMPLIED_FOLDER, Object};
+use crate::object::{Look, Object};
+
+/// Who may use an object whose key is new.
+#[derive(Clone, Copy)]
+pub enum NewPermissions<'a> {
+    Usual,
+    /// Nobody whom this keeps out.
+    Like(&'a FsPath),
+    Private,
+}
 
 pub struct Target {
     pub path: FsPath,
@@ -36,8 +46,8 @@ impl Target {
         folders.reverse();
         let is_conditional = !conditions.are_none();
         // To replace a file takes no right to read it.
-        let look = Object::ops(&path).into_iter().take(if is_conditional { 2 } else { 1 }).collect();
-        let steps = folders.iter().map(|folder| vec![stat_folder(folder)]).chain([look]).collect();
+        let look = Object::ops(&path, if is_conditional { Look::Note } else { Look::Stat });
+        let steps = folders.iter().map(|folder| vec![by_no_link(&path), stat_folder(folder)]).chain([look]).collect();
         let mut results = caller.run_each(files, steps).await.or_s3()?.into_iter();
         let (mut copies, mut found) = (found_bucket(results.next())?.copies, 1);
         let existing = match results.next_back().expect("each step has a result") {
@@ -45,9 +55,11 @@ impl Target {
             Err(error) if error.kind == ErrorKind::NotFound => None,
             Err(error) => return Err(from_fs(error)),
         };
-        for answer in results.map_while(|result| result.ok()?.pop()) {
-            if let Answer::Stat(folder) = answer {
-                (copies, found) = (folder.copies, found + 1);
+        for result in results {
+            match result.map(|mut answers| answers.pop()) {
+                Ok(Some(Answer::Stat(folder))) => (copies, found) = (folder.copies, found + 1),
+                Err(error) if error.kind == ErrorKind::Denied => return Err(from_fs(error)),
+                _ => break,
             }
         }
         if existing.as_ref().is_some_and(|it| it.stat.kind == Kind::Dir && !path.must_be_folder()) {
@@ -74,31 +86,36 @@ impl Target {
         }
     }
 
-    /// These make the folders above it, but never its bucket.
-    pub fn make_folders(&self) -> Step {
-        let parent = self.folders.last().expect("it is in a bucket").clone();
-        let imply = |folder: &FsPath| Op::WriteNote { path: folder.clone(), note: Bytes::from_static(IMPLIED_FOLDER) };
-        let make = [stat_folder(&self.folders[0]), Op::Mkdir { path: parent, parents: true, mode: None }];
-        make.into_iter().chain(self.folders[self.found..].iter().map(imply)).collect()
-    }
-
-    /// These leave an empty file there, or a folder. If the write is conditional they fail, as existing or as not found,
-    /// unless the commit finds what [`Self::look`] did. So nobody's change comes in between, by whatever way it is made.
-    /// `mode` is for a file that is new.
-    pub fn make_empty(&self, mode: Option<u16>) -> Step {
-        let (path, mut ops) = (self.path.clone(), self.make_folders());
-        let must_be_new = self.is_conditional && self.existing.is_none();
+    /// These make the folders above it, but never its bucket, and part it from other keys. If the write is conditional they fail, as
+    /// existing or as not found, unless the commit finds what [`Self::look`] did. So nobody's change comes in between.
+    pub fn make_way(&self, keeps_bytes: bool) -> Step {
+        let (path, parent) = (self.path.clone(), self.folders.last().expect("it is in a bucket").clone());
+        let mut ops = vec![stat_folder(&self.folders[0]), by_no_link(&path), Op::ImplyFolders { path: parent }];
+        ops.push(Op::Confine { depth: Scope::S3.depth() });
         if let Some(Object { stat, .. }) =
             self.existing.as_ref().filter(|it| self.is_conditional && it.stat.kind == Kind::File)
         {
             ops.push(Op::ExpectVersion { path: path.clone(), inode: stat.inode, version: stat.file_version() });
         }
-        ops.push(match path.must_be_folder() {
-            true => Op::Mkdir { path, parents: !must_be_new, mode: None },
-            false => {
-                Op::Create { path, if_exists: if must_be_new { IfExists::Refuse } else { IfExists::Truncate }, mode }
-            }
-        });
+        ops.extend((!path.must_be_folder()).then_some(Op::Detach { path, with_bytes: keeps_bytes }));
+        ops
+    }
+
+    /// These make way, and leave an empty file there, or a folder.
+    pub fn make_empty(&self, permissions: NewPermissions<'_>) -> Step {
+        let (path, mut ops) = (self.path.clone(), self.make_way(false));
+        let mut must_be_new = self.is_conditional && self.existing.is_none();
+        if let NewPermissions::Like(original) = permissions {
+            ops.push(Op::Imitate { from: original.clone(), to: path.clone(), with_bytes: false });
+            // A copy is made in the transaction that has looked, which holds it to what it found.
+            must_be_new = false;
+        }
+        let if_exists = if must_be_new { IfExists::Refuse } else { IfExists::Truncate };
+        let mode = matches!(permissions, NewPermissions::Private).then_some(0o600);
+        match path.must_be_folder() {
+            true => ops.extend([by_no_link(&path), Op::Mkdir { path, parents: !must_be_new, mode: None }]),
+            false => ops.push(Op::Create { path, if_exists, mode }),
+        }
         ops
     }
 }

@@ -16,7 +16,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use crate::callers::Caller;
 use crate::errors::{OrS3, from_fs, is_absence, unexpected};
-use crate::object::{Object, now_ns};
+use crate::object::{Look, Object, now_ns};
 
 pub const PARTS_MAX: i32 = 10_000;
 /// The field of an upload's note that has its object's path, in base 64 since a name may hold a line break.
@@ -74,7 +74,11 @@ impl Upload {
     }
 
     pub async fn describe(&self, caller: &Caller, files: &Files) -> S3Result<Object> {
-        caller.run(files, Object::ops(&self.folder).into()).await.and_then(Object::from_answers).map_err(of_upload)
+        caller
+            .run(files, Object::ops(&self.folder, Look::Headers))
+            .await
+            .and_then(Object::from_answers)
+            .map_err(of_upload)
     }
 
     pub fn part(&self, number: i32) -> S3Result<FsPath> {

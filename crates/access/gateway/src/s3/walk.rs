@@ -5,19 +5,22 @@
 //! an item there must be asked about. One request then asks about that and the next such items, so that a tree of many small
 //! folders takes few round trips.
 //!
-//! A folder is a key itself if it is empty, closed to the user, or was put as one. A symbolic link is listed as the file in
-//! the same bucket that it leads to, and otherwise not at all.
+//! A folder is a key itself if it is empty, or was put as one. A symbolic link is listed as the file in the same bucket that it
+//! leads to, and otherwise not at all.
+//!
+//! Sync tools delete whatever is not listed. So the page that comes to a folder which is closed to the user fails.
 
 use std::collections::BTreeMap;
 
+use pactfs_types::drafts::is_unfinished_work;
 use pactfs_types::op::{Answer, Detail, Kind, Listing, Op, Step, StepResult};
-use pactfs_types::{ErrorKind, NAME_BYTES_MAX};
+use pactfs_types::{Error, ErrorKind, FsPath, NAME_BYTES_MAX};
 use s3s::S3Result;
 
-use super::place::{found_bucket, path_of, stat_folder};
+use super::place::{found_bucket, path_of, path_of_any_length, stat_folder};
 use crate::callers::Caller;
 use crate::errors::{OrS3, from_fs, is_absence, unexpected};
-use crate::object::Object;
+use crate::object::{Look, Object};
 
 /// How many items a request asks about. It is the first of these until we have seen how many names folders have.
 const BREADTH_FIRST: usize = 8;
@@ -43,10 +46,12 @@ pub struct Page {
 
 enum Item {
     Object(Box<Object>),
-    /// A name whose kind is not known yet, or with `follow` a symbolic link.
-    Name {
-        follow: bool,
-    },
+    /// A name whose kind is not known yet.
+    Name,
+    /// A symbolic link, as it is itself.
+    Link(Box<Object>),
+    /// Keys that cannot be listed.
+    Refused(Error),
     /// Its key ends in a slash. Only the folder that the prefix names is not described yet.
     Folder(Option<Box<Object>>),
     /// The rest of a folder's names.
@@ -57,6 +62,7 @@ enum Item {
 }
 
 struct Walk<'a> {
+    user: &'a str,
     query: &'a Query<'a>,
     frontier: BTreeMap<String, Item>,
     keys: Vec<(String, Option<Box<Object>>)>,
@@ -65,7 +71,7 @@ struct Walk<'a> {
 }
 
 pub async fn walk(caller: &Caller, query: &Query<'_>) -> S3Result<Page> {
-    let mut walk = Walk::new(query);
+    let mut walk = Walk::new(&caller.info.user, query);
     let (asked, mut steps) = walk.plan();
     steps.push(vec![stat_folder(&path_of(query.bucket, "")?)]);
     let mut results = caller.run_each(&caller.files, steps.clone()).await.or_s3()?;
@@ -73,7 +79,7 @@ pub async fn walk(caller: &Caller, query: &Query<'_>) -> S3Result<Page> {
     walk.learn(asked, results)?;
     if !walk.is_done() {
         // One query was not enough, so it starts again in a transaction, where all requests see one snapshot.
-        walk = Walk::new(query);
+        walk = Walk::new(&caller.info.user, query);
         let (files, mut results) = caller.begin_reading(&steps).await.or_s3()?;
         found_bucket(results.pop())?;
         let (asked, _) = walk.plan();
@@ -102,8 +108,8 @@ impl Query<'_> {
 }
 
 impl<'a> Walk<'a> {
-    fn new(query: &'a Query<'a>) -> Self {
-        let mut walk = Self { query, frontier: BTreeMap::new(), keys: Vec::new(), last_yield: (0, 0) };
+    fn new(user: &'a str, query: &'a Query<'a>) -> Self {
+        let mut walk = Self { user, query, frontier: BTreeMap::new(), keys: Vec::new(), last_yield: (0, 0) };
         let base = query.base();
         if query.after.starts_with(query.prefix) && query.after.len() > base.len() {
             walk.resume(query.after);
@@ -130,7 +136,7 @@ impl<'a> Walk<'a> {
             for end in
                 ends.chain((name.len() == rest.len() || after != name).then_some(after.len())).filter(|end| *end > 0)
             {
-                self.add(format!("{folder}{}", &after[..end]), Item::Name { follow: false });
+                self.add(format!("{folder}{}", &after[..end]), Item::Name);
             }
             folder = match start.get(..folder.len() + name.len() + 1) {
                 Some(below) if self.query.common_prefix(below).is_none() => below,
@@ -153,10 +159,16 @@ impl<'a> Walk<'a> {
     fn add_found(&mut self, key: String, object: Box<Object>) {
         match object.stat.kind {
             Kind::File => self.add(key, Item::Object(object)),
+            Kind::Dir if self.is_anothers_work(&key, &object) => {}
             Kind::Dir => self.add(key + "/", Item::Folder(Some(object))),
-            Kind::Symlink => self.add(key, Item::Name { follow: true }),
+            Kind::Symlink => self.add(key, Item::Link(object)),
             Kind::Fifo | Kind::Socket => {}
         }
+    }
+
+    /// Another user's draft is no part of the tree, and must not fail its listing.
+    fn is_anothers_work(&self, key: &str, Object { stat, .. }: &Object) -> bool {
+        stat.owner != self.user && is_unfinished_work(key.rsplit('/').next().unwrap_or(key), stat.kind, stat.mode)
     }
 
     fn is_done(&self) -> bool {
@@ -165,7 +177,7 @@ impl<'a> Walk<'a> {
 
     /// Whether an item can be listed with no further request.
     fn is_settled(&self, key: &str, item: &Item) -> bool {
-        matches!(item, Item::Object(_))
+        matches!(item, Item::Object(_) | Item::Refused(_))
             || (matches!(item, Item::Folder(Some(_))) && self.query.common_prefix(key).is_some())
     }
 
@@ -180,15 +192,19 @@ impl<'a> Walk<'a> {
         };
         let keys = Vec::from_iter(ahead.take(breadth).map(|(key, _)| key.clone()));
         let (mut asked, mut steps, mut limit) = (Vec::new(), Vec::new(), wanted + SPARE_NAMES);
-        for (key, item) in keys.iter().filter_map(|key| self.frontier.remove_entry(key)) {
+        for (key, item) in Vec::from_iter(keys.iter().filter_map(|key| self.frontier.remove_entry(key))) {
             let named = if let Item::Rest { folder, .. } = &item { folder } else { &key };
-            // No object has a key that can be no path.
-            let Ok(path) = path_of(self.query.bucket, named) else { continue };
-            if let Item::Name { .. } | Item::Folder(None) = item {
-                let follow = !matches!(item, Item::Name { follow: false });
-                // A file that the user may not read is listed all the same, with no note.
-                steps
-                    .extend([vec![Op::Stat { path: path.clone(), follow }], vec![Op::ReadNote { path: path.clone() }]]);
+            let path = match (path_of_any_length(self.query.bucket, named), &item) {
+                (Ok(path), _) => path,
+                (Err(error), Item::Folder(Some(_)) | Item::Link(_)) => {
+                    self.frontier.insert(key, Item::Refused(error));
+                    continue;
+                }
+                // The request has made this one up, and no object has a key that can be no path.
+                (Err(_), _) => continue,
+            };
+            if let Item::Name | Item::Link(_) | Item::Folder(None) = item {
+                steps.extend(describe(&path, !matches!(item, Item::Name)));
             }
             if let Item::Folder(_) | Item::Rest { .. } = &item {
                 let after = if let Item::Rest { after, .. } = &item {
@@ -196,7 +212,8 @@ impl<'a> Walk<'a> {
                 } else {
                     None
                 };
-                steps.push(vec![Op::List { path, after, limit: limit as u32, detail: Detail::StatsAndNotes }]);
+                let list = Op::List { path: path.clone(), after, limit: limit as u32, detail: Detail::StatsAndNotes };
+                steps.push(vec![list, Op::Arrival { path }]);
                 // The first folder may well fill the page.
                 limit = wanted / keys.len() + SPARE_NAMES;
             }
@@ -206,7 +223,7 @@ impl<'a> Walk<'a> {
     }
 
     fn learn(&mut self, asked: Vec<(String, Item)>, results: Vec<StepResult>) -> S3Result<()> {
-        let mut answers = results.into_iter().map(|result| result.and_then(|mut it| it.pop().ok_or_else(unexpected)));
+        let mut answers = results.into_iter();
         let mut next = || answers.next().unwrap_or_else(|| Err(unexpected()));
         let (base, known_before) = (self.query.base(), self.frontier.len());
         let is_of_base =
@@ -214,71 +231,97 @@ impl<'a> Walk<'a> {
         let items = if asked.iter().any(is_of_base) { 0 } else { asked.len() };
         for (key, item) in asked {
             match item {
-                Item::Object(_) => unreachable!("it is settled"),
-                Item::Name { follow } => {
-                    let found = object_of(next(), next())?.filter(|it| !follow || it.stat.kind == Kind::File);
-                    found.into_iter().for_each(|object| self.add_found(key.clone(), object));
-                }
+                Item::Object(_) | Item::Refused(_) => unreachable!("it is settled"),
+                Item::Name => object_of(next(), next())?.into_iter().for_each(|it| self.add_found(key.clone(), it)),
+                Item::Link(link) => match (next(), next()) {
+                    // It may well lead to a file, which a GET is then refused.
+                    (Err(error), _) if error.kind == ErrorKind::Denied && !error.message.contains(" leads out of ") => {
+                        self.add(key, Item::Object(link));
+                    }
+                    (stat, note) => {
+                        let file = object_of(stat, note)?.filter(|it| it.stat.kind == Kind::File);
+                        file.into_iter().for_each(|file| self.add(key.clone(), Item::Object(file)));
+                    }
+                },
                 Item::Folder(known) => {
                     let object = if known.is_some() { known } else { object_of(next(), next())? };
-                    let has_names = self.add_names(&key, next())?;
-                    if let Some(object) = object.filter(|it| !key.is_empty() && (!has_names || it.is_marker())) {
+                    if let Some((has_names, arrival_ns)) = self.add_names(&key, &key, next())?
+                        && let Some(mut object) = object.filter(|it| !key.is_empty() && (!has_names || it.is_marker()))
+                    {
+                        object.arrival_ns = arrival_ns;
                         self.add(key, Item::Object(object));
                     }
                 }
-                Item::Rest { folder, .. } => _ = self.add_names(&folder, next())?,
+                Item::Rest { folder, .. } => _ = self.add_names(&key, &folder, next())?,
             }
         }
         self.last_yield = (items, self.frontier.len() - known_before);
-        self.take_settled();
-        Ok(())
+        self.take_settled()
     }
 
-    /// Says whether the listing had any.
-    fn add_names(&mut self, folder: &str, listed: pactfs_types::Result<Answer>) -> S3Result<bool> {
-        let Listing { entries, more } = match listed {
-            Ok(Answer::Listing(listing)) => listing,
+    /// `key` is where in the frontier the listing was. Unless that has failed, says whether it had any names, and when its folder arrived.
+    fn add_names(&mut self, key: &str, folder: &str, listed: StepResult) -> S3Result<Option<(bool, i64)>> {
+        let (Listing { entries, more }, arrival_ns) = match listed.map(<[Answer; 2]>::try_from) {
+            Ok(Ok([Answer::Listing(listing), Answer::Time(arrival_ns)])) => (listing, arrival_ns),
             Ok(_) => return Err(from_fs(unexpected())),
-            Err(error) if is_absence(&error) || (error.kind == ErrorKind::Denied && folder != self.query.base()) => {
-                return Ok(false);
+            Err(error) if is_absence(&error) => return Ok(None),
+            Err(error) if error.kind == ErrorKind::Denied && folder != self.query.base() => {
+                self.frontier.insert(key.to_owned(), Item::Refused(error));
+                return Ok(None);
             }
             Err(error) => return Err(from_fs(error)),
         };
-        let Some(last) = entries.last() else { return Ok(false) };
+        let Some(last) = entries.last() else { return Ok(Some((false, arrival_ns))) };
         if more && format!("{folder}{}", last.name).starts_with(self.query.prefix) {
             self.add_rest(folder, &last.name);
         }
         for entry in entries {
-            let object = Object::listed(entry.stat.ok_or_else(unexpected).or_s3()?, entry.note);
+            let mut object = Object::listed(entry.stat.ok_or_else(unexpected).or_s3()?, entry.note);
+            object.arrival_ns = arrival_ns;
             self.add_found([folder, &entry.name].concat(), Box::new(object));
         }
-        Ok(true)
+        Ok(Some((true, arrival_ns)))
     }
 
-    fn take_settled(&mut self) {
+    fn take_settled(&mut self) -> S3Result<()> {
         while !self.is_done() && self.frontier.first_key_value().is_some_and(|(key, item)| self.is_settled(key, item)) {
             let (key, item) = self.frontier.pop_first().expect("it has just been seen");
             let listed = match (self.query.common_prefix(&key), item) {
                 (Some(prefix), _) => (prefix.to_owned(), None),
                 (None, Item::Object(object)) => (key, Some(object)),
+                // It only shows that there is a next page.
+                (None, Item::Refused(_)) if self.keys.len() == self.query.most => (key, None),
+                (None, Item::Refused(error)) => {
+                    let advice = "to list the rest, give the delimiter `/`, or a prefix that leaves that out";
+                    return Err(from_fs(Error { message: format!("{}; {advice}", error.message), ..error }));
+                }
                 (None, _) => unreachable!("it is settled"),
             };
             if listed.0.as_str() > self.keys.last().map_or(self.query.after, |(last, _)| last) {
                 self.keys.push(listed);
             }
         }
+        Ok(())
     }
 }
 
-/// `None` if it is gone, or is a link that leads nowhere, out of the bucket or round in a loop.
-fn object_of(stat: pactfs_types::Result<Answer>, note: pactfs_types::Result<Answer>) -> S3Result<Option<Box<Object>>> {
-    let note = if let Ok(Answer::Note(note)) = note { Some(note) } else { None };
+/// The two steps for [`object_of`]. A file that the user may not read is listed all the same, with no note.
+fn describe(path: &FsPath, follow: bool) -> [Step; 2] {
+    let stat = match path.parent().filter(|_| !follow) {
+        Some(folder) => vec![Op::Stat { path: path.clone(), follow }, Op::Arrival { path: folder }],
+        None => Object::ops(path, Look::Stat),
+    };
+    [stat, vec![Op::ReadNote { path: path.clone() }]]
+}
+
+/// `None` if it is gone, or is a link that leads nowhere, out of the bucket or round in a loop. A closed folder's listing tells of that.
+fn object_of(stat: StepResult, note: StepResult) -> S3Result<Option<Box<Object>>> {
     match stat {
-        Ok(Answer::Stat(stat)) => Ok(Some(Box::new(Object::listed(stat, note)))),
+        Ok(answers) => Ok(Some(Box::new(Object::from_answers([answers, note.unwrap_or_default()].concat()).or_s3()?))),
         Err(error) if is_absence(&error) || error.kind == ErrorKind::Denied || error.message.ends_with("loop") => {
             Ok(None)
         }
-        other => Err(from_fs(other.err().unwrap_or_else(unexpected))),
+        Err(error) => Err(from_fs(error)),
     }
 }
 
@@ -317,7 +360,7 @@ mod tests {
     /// The requests and the names that a page costs, in a tree whose folders have so many names at each level.
     fn cost(widths: &[usize], delimiter: &str) -> (usize, usize) {
         let query = Query { bucket: "b", prefix: "", delimiter, after: "", most: 1000 };
-        let (mut walk, mut requests, mut names) = (Walk::new(&query), 0, 0);
+        let (mut walk, mut requests, mut names) = (Walk::new("", &query), 0, 0);
         let mut answer = |op: &Op| match op {
             Op::List { path, after, limit, .. } => {
                 let depth = path.names().count();
@@ -330,6 +373,7 @@ mod tests {
                 Answer::Listing(Listing { entries, more: rest.next().is_some() })
             }
             Op::Stat { .. } => Answer::Stat(stat(Kind::Dir)),
+            Op::Arrival { .. } => Answer::Time(0),
             _ => Answer::Note(Default::default()),
         };
         while !walk.is_done() {

@@ -85,8 +85,11 @@ fn allows(scope: &Scope, op: &Op) -> bool {
         | Op::List { path, .. }
         | Op::Locate { path, .. }
         | Op::ReadNote { path }
+        | Op::Arrival { path }
         | Op::CheckRights { path, .. } => reaches(path),
         _ if *scope != Scope::S3 => false,
+        // A deeper one only allows less.
+        Op::Confine { depth } => *depth >= scope.depth(),
         Op::Remove { path, what: Removal::Tree } => is_among_uploads(path),
         Op::WriteNote { path, .. } => reaches(path) && op.check_user_note().is_ok(),
         Op::SetAttributes { path, change } => {
@@ -96,12 +99,14 @@ fn allows(scope: &Scope, op: &Op) -> bool {
         | Op::Create { path, mode: None, .. }
         // These leave the mode of a file that exists.
         | Op::Create { path, mode: Some(0..=0o777), if_exists: IfExists::Refuse | IfExists::Truncate }
+        | Op::ImplyFolders { path }
+        | Op::Detach { path, .. }
         | Op::Write { path, .. }
         | Op::ReadXattrs { path }
         | Op::ChangeXattr { path, .. }
         | Op::Remove { path, .. }
         | Op::ExpectVersion { path, .. } => reaches(path),
-        Op::Clone { from, to, recursive: false } | Op::CloneRange { from, to, .. } => reaches(from) && reaches(to),
+        Op::Imitate { from, to, .. } | Op::CloneRange { from, to, .. } => reaches(from) && reaches(to),
         _ => false,
     }
 }

@@ -79,6 +79,8 @@ pub(crate) fn may_be_brief(steps: &[Step]) -> bool {
         matches!(
             op,
             Op::Clone { .. }
+                | Op::Imitate { with_bytes: true, .. }
+                | Op::Detach { with_bytes: true, .. }
                 | Op::CloneAt { .. }
                 | Op::CloneRange { .. }
                 | Op::CloneRangeAt { .. }

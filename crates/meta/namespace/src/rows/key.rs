@@ -25,7 +25,8 @@ pub enum Table {
     Note = 5,
     /// (name): a named snapshot.
     NamedPin = 6,
-    /// (folder): who may remove all of its tree, if that is not simply whoever may empty it.
+    /// (folder): who may remove all of its tree, if that is not simply whoever may empty it. (folder, 0): when it was last
+    /// renamed, from format 9 on.
     Removers = 7,
     /// (inode): its hot fields, which are merged at commit. Reading it is not validated. Its tag was once 18.
     Activity = 8,

@@ -141,6 +141,11 @@ pub(crate) fn note_key(inode: InodeId) -> Key {
     Key::new(Table::Note).with(inode)
 }
 
+/// When a folder was last renamed, in nanoseconds since 1970. Since format 9.
+pub(crate) fn moved_key(folder: InodeId) -> Key {
+    Key::new(Table::Removers).with(folder).with(0u8)
+}
+
 pub(crate) fn site_key() -> Key {
     Key::new(Table::Setting).with(0_u8)
 }

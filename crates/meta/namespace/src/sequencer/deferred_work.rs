@@ -21,7 +21,7 @@ use crate::rows::homes::Shift;
 use crate::rows::key::{Key, Table};
 use crate::rows::tombstones::Tombstone;
 use crate::rows::trees::{FolderQuota, TreeRow, carry_key};
-use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, size_key};
+use crate::rows::{DirEntry, Inode, InodeActivity, attachment_keys, moved_key, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::balances::Charges;
 use crate::sequencer::blocks::References;
@@ -228,7 +228,7 @@ impl Draft {
             spent += self.remove_inode(folder);
             self.count_removed_folders(-1);
             let of_totals = self.may_have_totals.then(|| [TreeRow::key(folder), FolderQuota::key(folder)]);
-            for key in of_totals.into_iter().flatten().chain([Removers::key(folder)]) {
+            for key in of_totals.into_iter().flatten().chain([Removers::key(folder), moved_key(folder)]) {
                 if self.view().row(&key).is_some() {
                     self.remove(key);
                 }

@@ -13,7 +13,13 @@ impl Transaction {
         let depth = self.confined_depth;
         let names = target.split('/').filter(|name| !matches!(*name, "" | "."));
         let starts_inside = !target.starts_with('/') || names.take(depth).eq(place.path.names().take(depth));
-        if place.ancestors.len() > depth && starts_inside { Ok(()) } else { Err(leads_out(place.path, depth)) }
+        if place.ancestors.len() <= depth {
+            let (path, name) = (place.path, place.name.as_deref().unwrap_or_default());
+            return Err(Error::denied(format!(
+                "{name:?} on {path} is a symbolic link, which is not followed here; use the path that it leads to"
+            )));
+        }
+        if starts_inside { Ok(()) } else { Err(leads_out(place.path, depth)) }
     }
 
     /// Call this before `..` is followed from the folder of `place`.

@@ -36,6 +36,7 @@ impl Transaction {
             quota => {
                 let set_at = self.find(folder, path)?;
                 self.put(key, &FolderQuota { quota, set_at });
+                self.keep_if_implied(folder);
             }
         }
         Ok(())

@@ -97,6 +97,7 @@ impl Transaction {
             false => self.read_folder(InodeId::ROOT)?,
         };
         Ok(Resolved {
+            ways_to_links: Vec::new(),
             path,
             ancestors: smallvec![InodeId::ROOT],
             folder,

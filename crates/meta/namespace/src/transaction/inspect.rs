@@ -49,8 +49,7 @@ impl Transaction {
         let links = if may_be_linked { self.count_links(id, census)?.clamp(1, u32::MAX.into()) as u32 } else { 1 };
         let BytesVersion { changed, changed_by, changed_before_job } = activity.version(id);
         let touch = self.writes.touches.get(&id);
-        let own_ctime_ns = touch.map(|touch| touch.ctime_ns.unwrap_or(self.now_ns));
-        let ctime_ns = own_ctime_ns.or(activity.ctime_ns()).unwrap_or(created_ns);
+        let ctime_ns = self.ctime_ns(id, created_ns, &activity);
         let atime_ns = touch.and_then(|touch| touch.atime_ns).or(activity.atime_ns).unwrap_or(created_ns);
         Ok(Stat {
             inode: id,
@@ -93,6 +92,11 @@ impl Transaction {
         let touch = self.writes.touches.get(&id);
         let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
         own_mtime_ns.or(activity.mtime_ns).unwrap_or(inode.created_ns)
+    }
+
+    pub(super) fn ctime_ns(&self, id: InodeId, created_ns: i64, activity: &InodeActivity) -> i64 {
+        let own_ctime_ns = self.writes.touches.get(&id).map(|touch| touch.ctime_ns.unwrap_or(self.now_ns));
+        own_ctime_ns.or(activity.ctime_ns()).unwrap_or(created_ns)
     }
 
     pub(super) fn count_links(&mut self, file: InodeId, census: &mut Census) -> Result<u64> {
@@ -182,7 +186,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         }),
         Answer::FolderQuotas(reports) => reports.iter().map(|report| 56 + report.path.as_str().len()).sum(),
         Answer::Schedules(schedules) => schedules.by_name.keys().map(|name| 24 + name.len()).sum(),
-        Answer::Totals(_) => 32,
+        Answer::Totals(_) | Answer::Time(_) => 32,
         Answer::Path(path) => path.as_str().len(),
         Answer::Paths(paths) => paths.iter().map(|path| path.as_str().len()).sum(),
         Answer::Snapshots(pins) => pins.iter().map(|pin| 24 + pin.name.len() + pin.owner.len()).sum(),

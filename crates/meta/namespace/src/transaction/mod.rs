@@ -29,6 +29,7 @@ mod lasting;
 mod merge;
 mod merged;
 mod names;
+mod objects;
 mod open_files;
 mod packed;
 mod present_rights;

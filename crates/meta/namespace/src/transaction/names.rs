@@ -202,6 +202,9 @@ impl Transaction {
         if moved.kind == Kind::Dir && source.folder_id() != target.folder_id() {
             self.reparent(moved.inode, &target, from)?;
         }
+        if moved.kind == Kind::Dir {
+            self.note_moved(moved.inode);
+        }
         self.writes.shift(moved, source.folder_id(), -1);
         self.writes.shift(moved, target.folder_id(), 1);
         self.set_name(source.folder_id(), old_name, None);
@@ -446,7 +449,7 @@ impl Transaction {
     }
 
     /// A new inode starts with one link, which the caller must give it.
-    fn make(
+    pub(super) fn make(
         &mut self,
         (folder_id, folder): (InodeId, &Inode),
         kind: Kind,

@@ -57,6 +57,8 @@ pub(super) struct Resolved<'p> {
     pub is_first_look: bool,
     /// Who owns the symbolic links that were followed, and so chose where the path leads.
     pub link_owners: Vec<String>,
+    /// Each of those links, after the folders above it.
+    pub ways_to_links: Vec<DirEntry>,
     /// The folders above the first link of another user's, which are the user's own choice.
     pub chosen: Vec<InodeId>,
     /// If a link was followed: the names of the ancestors below the root, and perhaps stale ones after them.
@@ -168,6 +170,7 @@ impl Transaction {
             must_be_folder: path.must_be_folder(),
             is_first_look: false,
             link_owners,
+            ways_to_links: Vec::new(),
             chosen,
             detour: None,
         };
@@ -266,6 +269,8 @@ impl Transaction {
     /// The target of the link at `place`. As with Linux's `protected_symlinks`, not even a superuser follows a link that
     /// anybody could have planted to catch them.
     fn read_link(&mut self, link: InodeId, place: &mut Resolved<'_>) -> Result<String> {
+        let above = place.ancestors.iter().map(|&inode| DirEntry { inode, kind: Kind::Dir });
+        place.ways_to_links.extend(above.chain([DirEntry { inode: link, kind: Kind::Symlink }]));
         let link = self.read_inode(link)?;
         if self.may_be_planted(&link, place) {
             let (path, name, owner) = (place.path, place.name.as_deref().unwrap_or_default(), link.owner);

@@ -102,6 +102,7 @@ impl Transaction {
                 op,
                 Op::Rename { .. }
                     | Op::Clone { .. }
+                    | Op::Imitate { .. }
                     | Op::CloneRange { .. }
                     | Op::Link { .. }
                     | Op::ExpectLastLink { .. }
@@ -175,7 +176,11 @@ impl Transaction {
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, ranges } => return self.has_read(path, ranges).map(|()| Answer::Done),
+            Op::Arrival { path } => return self.arrival_ns(path).map(Answer::Time),
 
+            Op::ImplyFolders { path } => self.imply_folders(path)?,
+            Op::Detach { path, with_bytes } => self.detach(path, *with_bytes)?,
+            Op::Imitate { from, to, with_bytes } => self.imitate(from, to, *with_bytes)?,
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
             Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,
             Op::Write { path, at, pieces } => self.write(path, *at, pieces)?,

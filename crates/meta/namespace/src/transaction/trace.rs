@@ -205,6 +205,7 @@ impl Trace {
             | Op::HoldFolder { path }
             | Op::Find { seen_at: path, .. }
             | Op::DeadEnd { path }
+            | Op::Arrival { path }
             | Op::ExpectUnchangedSince { path, .. }
             | Op::ExpectLasting { unpublished: path, .. }
             | Op::ExpectLastLink { path } => on(Action::Inspect, path),
@@ -213,15 +214,22 @@ impl Trace {
             }
             Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
             Op::Confine { .. } | Op::Umask(_) | Op::UseSizes(_) => Access::new(Action::Inspect),
-            Op::Mkdir { path, .. } | Op::KeepRemoved { folder: path } => on(Action::Mkdir, path),
-            Op::Create { path, .. } | Op::Mknod { path, .. } => on(Action::Create, path),
+            Op::Mkdir { path, .. } | Op::ImplyFolders { path } | Op::KeepRemoved { folder: path } => {
+                on(Action::Mkdir, path)
+            }
+            Op::Create { path, .. }
+            | Op::Mknod { path, .. }
+            | Op::Detach { path, .. }
+            | Op::Imitate { to: path, with_bytes: false, .. } => on(Action::Create, path),
             Op::Write { path, .. }
             | Op::WriteScattered { path, .. }
             | Op::Extend { path, .. }
             | Op::PunchHole { path, .. } => on(Action::Write, path),
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),
             Op::Rename { from, to, .. } => between(Action::Rename, from, to),
-            Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } => between(Action::Copy, from, to),
+            Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } | Op::Imitate { from, to, .. } => {
+                between(Action::Copy, from, to)
+            }
             Op::CloneAt { snapshot, from, to, .. } | Op::CloneRangeAt { snapshot, from, to, .. } => {
                 let path = Some(self.past_detour.as_deref().unwrap_or(from.as_str()).to_owned());
                 with(Access { path, ..between(Action::Copy, from, to) }, &format!("at {snapshot}"))

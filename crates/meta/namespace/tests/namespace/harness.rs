@@ -161,7 +161,7 @@ impl Filesystem {
                 Seen::Bytes { data: self.fetch(txn, *offset, &located), end_of_file: located.end_of_file }
             }
             (Answer::Located(_) | Answer::Path(_) | Answer::Map(_) | Answer::Rows(_), _) => unreachable!(),
-            (Answer::Schedules(_) | Answer::Changed(_), _) => unreachable!(),
+            (Answer::Schedules(_) | Answer::Changed(_) | Answer::Time(_), _) => unreachable!(),
             (Answer::Totals(totals), _) => Seen::Note(
                 totals.map_or("unknown".into(), |it| format!("{} {} {}", it.bytes, it.files, it.folders).into()),
             ),

@@ -1,0 +1,111 @@
+"""A write changes its own key and no other, and opens nothing to anybody."""
+
+import socket
+
+import pytest
+
+from rig import MIB, Cluster, User, read_reply, refusal, send_head
+
+
+def begin_put(user: User, path: str, size: int = 1, **conditions: str) -> socket.socket:
+    """The gateway has looked at the key when this returns."""
+    url, headers = user.endpoint + path, {"Content-Length": str(size), "Expect": "100-continue"}
+    upload = send_head("PUT", url, user.sign("PUT", url, {}) | headers | conditions)
+    assert upload.recv(100).startswith(b"HTTP/1.1 100")
+    return upload
+
+
+def finish(upload: socket.socket) -> int:
+    upload.sendall(b"x")
+    return read_reply(upload).status
+
+
+@pytest.mark.parametrize("link", ["ln", "ln -s"])
+def test_a_link_that_is_made_during_an_upload_is_replaced_and_keeps_its_permissions(ada: User, bucket: str, link: str) -> None:
+    ada.put(f"/{bucket}/real", b"kept")
+    ada.pactfs("chmod", "600", f"/{bucket}/real")
+    ada.pactfs("setfacl", "-m", "u:eve:r", f"/{bucket}/real")
+    upload = begin_put(ada, f"/{bucket}/x")
+    ada.pactfs(*link.split(), f"/{bucket}/real", f"/{bucket}/x")
+    assert finish(upload) == 200
+    assert (ada.read(bucket, "real"), ada.read(bucket, "x")) == (b"kept", b"x")
+    real, new = (ada.pactfs("getfacl", f"/{bucket}/{key}").splitlines()[1:] for key in ["real", "x"])
+    assert real == new
+
+
+def test_no_write_goes_through_a_link_to_a_folder(ada: User, bucket: str) -> None:
+    ada.put(f"/{bucket}/run42/x", b"kept")
+    upload = begin_put(ada, f"/{bucket}/current/x")
+    ada.pactfs("ln", "-s", "run42", f"/{bucket}/current")
+    assert finish(upload) == 403
+    assert refusal(ada.s3.copy_object, Bucket=bucket, Key="current/x", CopySource=f"{bucket}/run42/x") == "AccessDenied"
+    assert refusal(ada.s3.delete_object, Bucket=bucket, Key="current/x") == "AccessDenied"
+    assert (ada.keys(bucket), ada.read(bucket, "current/x")) == (["run42/x"], b"kept")
+
+
+def test_new_metadata_reaches_no_other_name(ada: User, bucket: str) -> None:
+    ada.s3.put_object(Bucket=bucket, Key="a", Body=b"x", Metadata={"of": "a"})
+    ada.pactfs("ln", f"/{bucket}/a", f"/{bucket}/b")
+    ada.s3.copy_object(Bucket=bucket, Key="b", CopySource=f"{bucket}/b", Metadata={"of": "b"}, MetadataDirective="REPLACE")
+    assert [(ada.read(bucket, key), ada.s3.head_object(Bucket=bucket, Key=key)["Metadata"]["of"]) for key in "ab"] == [
+        (b"x", "a"),
+        (b"x", "b"),
+    ]
+
+
+def test_the_folders_that_go_with_a_key_are_those_that_its_commit_made(ada: User, bucket: str) -> None:
+    ada.s3.put_object(Bucket=bucket, Key="emptied/old")
+    uploads = [begin_put(ada, f"/{bucket}/{folder}/x") for folder in ["put", "emptied"]]
+    ada.s3.put_object(Bucket=bucket, Key="put/")
+    ada.s3.delete_object(Bucket=bucket, Key="emptied/old")
+    assert [finish(upload) for upload in uploads] == [200, 200]
+    ada.s3.put_object(Bucket=bucket, Key="out/_temporary/0/")
+    for key in ["put/x", "emptied/x", "out/_temporary/0/"]:
+        ada.s3.delete_object(Bucket=bucket, Key=key)
+    assert ada.keys(bucket) == ["put/"]
+
+
+@pytest.mark.parametrize("setting", ["set-copies 2", "quota set --bytes 1GiB --folder"])
+def test_a_prefix_that_was_given_a_setting_outlasts_its_last_key(cluster: Cluster, ada: User, bucket: str, setting: str) -> None:
+    ada.s3.put_object(Bucket=bucket, Key="a/x")
+    cluster.admin.pactfs(*setting.split(), f"/{bucket}/a")
+    ada.s3.delete_object(Bucket=bucket, Key="a/x")
+    assert ada.keys(bucket) == ["a/"]
+
+
+@pytest.mark.parametrize("size", [1, 9 * MIB])
+@pytest.mark.parametrize("closing", ["setfacl -x g:imaging", "chown :clinic"])
+def test_a_copy_lets_in_those_whom_its_source_does_and_no_others(cluster: Cluster, size: int, closing: str) -> None:
+    """From 8 MiB up, boto3 copies in parts."""
+    ada = cluster.add_user("ada", "staff", "clinic")
+    readers = [cluster.add_user(group, group) for group in ["staff", "clinic", "imaging"]]
+    top, key = ada.name, {"Bucket": ada.name, "Key": "x"}
+    ada.pactfs("mkdir", f"/{top}")
+    if closing.startswith("setfacl"):
+        ada.pactfs("setfacl", "-m", "d:g:imaging:rX", f"/{top}")
+    ada.s3.put_object(**key, Body=bytes(size))
+    ada.pactfs("chmod", "640", f"/{top}/x")
+    ada.pactfs(*closing.split(), f"/{top}/x")
+    ada.s3.copy(key, top, "copy")
+    source, copy = ([user.send("HEAD", f"/{top}/{name}").status for user in readers] for name in ["x", "copy"])
+    assert copy == source and sorted(source) == [200, 403, 403]
+
+
+def test_a_copy_of_a_closed_folders_key_is_closed(ada: User, bucket: str) -> None:
+    ada.s3.put_object(Bucket=bucket, Key="closed/")
+    ada.pactfs("chmod", "700", f"/{bucket}/closed")
+    ada.s3.copy_object(Bucket=bucket, Key="copy/", CopySource=f"{bucket}/closed/")
+    assert ada.json("stat", f"/{bucket}/copy")["mode"] == 0o700
+
+
+def test_a_conditional_write_that_loses_beside_restarts_is_told_so(cluster: Cluster, ada: User, bucket: str) -> None:
+    """Its blocks need new receipts, so its commit takes two requests."""
+    uploads = [begin_put(ada, f"/{bucket}/x", 5 * MIB + 1, **{"If-None-Match": "*"}) for _ in range(4)]
+    for upload in uploads:
+        upload.sendall(bytes(5 * MIB))
+    for node in ["dn1", "dn2"]:
+        cluster.command("kill", node)
+        cluster.command("start", node)
+    for upload in uploads:
+        upload.sendall(b"x")
+    assert sorted(read_reply(upload).status for upload in uploads) == [200, 412, 412, 412]
