@@ -16,6 +16,32 @@ pub fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
     Some(rig.replace_worker(&wrapper, "--data disk/worker --slots 1 --task-scratch 2GiB --restart-grace 1s"))
 }
 
+/// Its one worker has an empty disk for runs. A worker keeps none on a disk that is nearly full, as the machine's may be.
+pub struct RigWithRoom(pub Rig);
+
+impl RigWithRoom {
+    pub fn new(memory_bytes: u64) -> Option<Self> {
+        // SAFETY: it changes only which mounts this thread sees.
+        if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
+            crate::support::skip("mounting a disk for runs needs root");
+            return None;
+        }
+        let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(memory_bytes), ..Rig::settings(1, 1) });
+        rig.sh("mount --make-rprivate /");
+        crate::support::eventually("the worker had started", || {
+            rig.try_sh("ls cluster/worker1/tasks/runs").code == Some(0)
+        });
+        rig.sh("mount -t tmpfs -o size=2g,mode=700 runs cluster/worker1/tasks/runs");
+        Some(Self(rig))
+    }
+}
+
+impl Drop for RigWithRoom {
+    fn drop(&mut self) {
+        self.0.try_sh("umount --lazy cluster/worker1/tasks/runs");
+    }
+}
+
 #[test]
 fn a_task_is_run_again_if_its_disk_was_full_even_for_a_time() {
     let rig = Rig::without_accounts(1, 1);

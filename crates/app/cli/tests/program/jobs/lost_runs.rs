@@ -7,6 +7,7 @@ use std::process::Child;
 use pactfs_job_api::{AttemptOutcome, Stage};
 use pactfs_types::Role;
 
+use super::full_disks::RigWithRoom;
 use super::rig::{FAILPOINT, Rig, succeeded};
 use crate::support::eventually;
 
@@ -201,23 +202,6 @@ fn a_new_scheduler_learns_where_the_runs_are() {
     assert_eq!(times_maps_ran(&story.end()), MAPS);
 }
 
-struct DiskForRuns<'a>(&'a Rig);
-
-impl<'a> DiskForRuns<'a> {
-    fn mount(rig: &'a Rig) -> Self {
-        rig.sh("mount --make-rprivate /");
-        eventually("the worker had started", || rig.try_sh("ls cluster/worker1/tasks/runs").code == Some(0));
-        rig.sh("mount -t tmpfs -o size=1g,mode=700 runs cluster/worker1/tasks/runs");
-        Self(rig)
-    }
-}
-
-impl Drop for DiskForRuns<'_> {
-    fn drop(&mut self) {
-        self.0.try_sh("umount --lazy cluster/worker1/tasks/runs");
-    }
-}
-
 #[test]
 fn a_worker_with_much_memory_keeps_a_large_run_there() {
     let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(4 << 30), ..Rig::settings(1, 1) });
@@ -229,16 +213,9 @@ fn a_worker_with_much_memory_keeps_a_large_run_there() {
 
 #[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
-    // SAFETY: it changes only which mounts this thread sees.
-    let may_mount = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
     // Such a worker has 32 MiB for runs.
-    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(256 << 20), ..Rig::settings(1, 1) });
-    // A worker keeps no runs on a disk that is nearly full, as the machine's may be.
-    let _own_disk = may_mount.then(|| DiskForRuns::mount(&rig));
-    let disk = rustix::fs::statvfs(&rig.local).unwrap();
-    if !may_mount && disk.f_bavail * disk.f_frsize < (disk.f_blocks * disk.f_frsize / 10).min(16 << 30) + (1 << 30) {
-        return crate::support::skip("this disk is too full for runs, and mounting another needs root");
-    }
+    let Some(own_disk) = RigWithRoom::new(256 << 20) else { return };
+    let RigWithRoom(rig) = &own_disk;
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.
     let stages = "max_attempts = 1\nduplicates = false\n\

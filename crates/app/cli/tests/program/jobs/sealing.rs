@@ -2,6 +2,7 @@
 
 use pactfs_types::Role;
 
+use super::full_disks::RigWithRoom;
 use super::rig::{FAILPOINT, Rig, succeeded};
 use crate::support::eventually;
 
@@ -100,7 +101,8 @@ fn a_wide_shuffle_through_relays_survives_the_loss_of_a_worker_and_of_the_schedu
 
 #[test]
 fn a_run_that_is_far_larger_than_its_workers_memory_stays_on_that_worker() {
-    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(64 << 20), ..Rig::settings(1, 1) });
+    let Some(own_disk) = RigWithRoom::new(64 << 20) else { return };
+    let RigWithRoom(rig) = &own_disk;
     rig.put("/in", "x\n");
     let stages = format!(
         "duplicates = false\nmap.command = 'seq -f %0999.0f 540000 -1 1'\n\
