@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from checker.history import FAULT_ERRORS, History
 
 Breaches = Iterator[tuple[str, str]]
-NEWEST_FORMAT = 8
+NEWEST_FORMAT = 9
 
 
 def check_quotas(history: History) -> Breaches:
