@@ -127,7 +127,7 @@ pub enum RestoreStage {
 pub struct RestoreLosses {
     /// The paths of files that have a lost block. The next step may begin with the last again.
     pub files: Vec<String>,
-    /// Named snapshots that have a lost block which no present file has. A later step may name one again.
+    /// Named snapshots that have a lost block. A later step may name one again.
     pub snapshots: Vec<String>,
     pub datanodes_down: Vec<NodeName>,
 }

@@ -68,6 +68,8 @@ impl LossFinder {
         let (view, rows) = (self.context.view(), self.context.config.page * STEP_PAGES);
         let is_lost = |id, block: &Block| self.bad_copies.redundancy(id, block, |name| up.contains(&name)) == 0;
         let lost = |id| view.block(id).filter(|block| is_lost(id, block));
+        // A job's goes with the job, which the scheduler ends.
+        let pins = || view.named_pins().filter(|pin| pin.only_for.is_none());
         let then_files = |in_files: bool| in_files.then(|| LossSearch::Names(FileScan::default()));
         match search {
             LossSearch::Blocks { after, mut in_files, mut in_snapshots } => {
@@ -83,21 +85,28 @@ impl LossFinder {
             LossSearch::Snapshots { after, in_files } => {
                 let after = after.as_ref().map(|(until, key)| (*until, &key[..]));
                 let versions = self.context.store.superseded(after, Position::NEWEST, rows);
-                let damaged = versions.iter().filter(|version| {
-                    ReadView::block_of(version).and_then(lost).is_some_and(|block| block.live_references() == 0)
-                });
+                let damaged = versions.iter().filter(|version| ReadView::block_of(version).and_then(lost).is_some());
                 let lives = BTreeSet::from_iter(damaged.map(|version| (version.from, version.until)));
                 let shows_any = |position| lives.iter().any(|&(from, until)| (from..until).contains(&position));
-                // A job's goes with the job, which the scheduler ends.
-                let pins = view.named_pins().filter(|pin| pin.only_for.is_none() && shows_any(pin.position));
-                found.snapshots.extend(pins.map(|pin| pin.name));
+                found.snapshots.extend(pins().filter(|pin| shows_any(pin.position)).map(|pin| pin.name));
                 match versions.get(rows - 1) {
                     Some(last) => Some(LossSearch::Snapshots { after: Some((last.until, last.key.clone())), in_files }),
                     None => then_files(in_files),
                 }
             }
             LossSearch::Names(scan) => {
-                scan.step(view, rows, |id| lost(id).is_some(), &mut found.files).map(LossSearch::Names)
+                let mut files = Vec::new();
+                let next = scan.step(view, rows, |id| lost(id).is_some(), &mut files);
+                let shows_any = |position| {
+                    let then = ReadView::at(&self.context.store, position);
+                    files
+                        .iter()
+                        .flat_map(|&(file, _)| then.extents(file, 0..u64::MAX))
+                        .any(|it| lost(it.block).is_some())
+                };
+                found.snapshots.extend(pins().filter(|pin| shows_any(pin.position)).map(|pin| pin.name));
+                found.files.extend(files.into_iter().map(|(_, path)| path));
+                next.map(LossSearch::Names)
             }
         }
     }

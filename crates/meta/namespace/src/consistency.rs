@@ -60,11 +60,19 @@ impl<'a> ReadView<'a> {
             check.dangling.extend(is_dangling.then_some((file, extent)));
             if (is_dangling || block.is_some_and(|block| is_lost(extent.block, &block)))
                 && self.shape(file).is_some_and(|shape| counts(&shape, era, end))
+                && (is_dangling || self.shows(file, extent, (era == PATCH_ERA).then(|| decode(&row.value))))
             {
                 check.damaged.push(file);
             }
         }
         check
+    }
+
+    /// Whether later patches have left anything of an extent, or of the `patch` whose block that is in.
+    fn shows(self, file: InodeId, extent: FileExtent, patch: Option<PatchRow>) -> bool {
+        let writes = patch.map(|patch| Vec::from_iter(patch.writes().map(|write| write.start..write.end)));
+        let ranges = writes.unwrap_or_else(|| Vec::from_iter(Some(extent.offset..extent.end())));
+        self.extents_in(file, u64::MAX, ranges.into_iter()).any(|shown| shown.extent.block == extent.block)
     }
 }
 

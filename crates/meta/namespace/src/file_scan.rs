@@ -31,7 +31,7 @@ impl FileScan {
         view: ReadView,
         mut rows: usize,
         is_sought: impl Fn(BlockId) -> bool,
-        found: &mut Vec<String>,
+        found: &mut Vec<(InodeId, String)>,
     ) -> Option<Self> {
         let all = Key::new(Table::Entry).all();
         let (start, mut offset) =
@@ -50,7 +50,7 @@ impl FileScan {
             };
             if extents.iter().any(|extent| is_sought(extent.block)) {
                 let path = folders.path(view, folder).map(|folder| format!("{folder}/{name}"));
-                found.extend(path.inspect(|path| path_bytes += path.len()));
+                found.extend(path.inspect(|path| path_bytes += path.len()).map(|path| (entry.inode, path)));
             } else if let Some(last) = extents.get(rows - 1) {
                 return rest(last.end());
             }

@@ -88,6 +88,18 @@ fn a_foreign_backup_is_refused_and_what_lacks_blocks_is_named() {
 }
 
 #[test]
+fn a_snapshot_that_shares_a_lost_block_with_a_file_is_named() {
+    let cluster = Cluster::new();
+    cluster.sh("pactfs snapshot create earlier; echo only-in-these | pactfs put - /file; pactfs snapshot create shared
+        pactfs admin wait-safe; pactfs admin backup monday
+        pactfs admin backup delete monday; pactfs snapshot delete shared; pactfs rm /file");
+    eventually("their block is deleted", || !is_stored(&cluster, "only-in-"));
+    lose_namenodes(&cluster, "old");
+    cluster.try_sh(&format!("{RESTORE} monday")).failed(1, "1 of the files are lost");
+    assert_eq!(cluster.json("--json admin restore --finish --force | tail -1; :")["lost_snapshots"], json!(["shared"]));
+}
+
+#[test]
 fn blocks_that_were_coded_decoded_or_moved_since_are_found_also_on_a_datanode_that_returns_late() {
     let cluster = Cluster::with(ClusterShape { datanodes: 16, racks: NonZeroU32::new(16), ..small() });
     let files = ["/coded", "/decoded", "/moved"].map(|path| (path, random_bytes(64 << 10)));

@@ -299,3 +299,15 @@ fn a_step_that_was_planned_before_the_base_changed_is_refused() {
     script.fs.fold_all(file, 50, None);
     script.play("now cat /f => 0AA34BB78CCbcDDf");
 }
+
+#[test]
+fn a_file_is_not_damaged_by_the_loss_of_a_block_that_patches_hide() {
+    let mut script = Script::new();
+    script.fs.draft().raise_format(Format(8));
+    script.play("now put /f abcdefgh \n now write /f 0 A; write /f 2 C; write /f 4 E; write /f 6 G");
+    let lost = Vec::from_iter(script.fs.view().blocks_in_use().map(|(block, _)| block));
+    let is_damaged =
+        |script: &Script| !script.fs.view().check_extents(None, 100, |it, _| lost.contains(&it)).damaged.is_empty();
+    assert!(is_damaged(script.play("now write /f 0 1234567")));
+    assert!(!is_damaged(script.play("now write /f 7 8")));
+}
