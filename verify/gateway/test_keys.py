@@ -1,5 +1,6 @@
 """A write changes its own key and no other, and opens nothing to anybody."""
 
+import random
 import socket
 
 import pytest
@@ -109,3 +110,26 @@ def test_a_conditional_write_that_loses_beside_restarts_is_told_so(cluster: Clus
     for upload in uploads:
         upload.sendall(b"x")
     assert sorted(read_reply(upload).status for upload in uploads) == [200, 412, 412, 412]
+
+
+def test_an_object_of_more_blocks_than_one_commit_holds_is_completed_and_copied(ada: User, bucket: str) -> None:
+    def join(key: str, sources: list[str]) -> None:
+        where, parts = {"Bucket": bucket, "Key": key}, []
+        where["UploadId"] = ada.s3.create_multipart_upload(**where)["UploadId"]
+        for number, source in enumerate(sources, 1):
+            copied = ada.s3.upload_part_copy(**where, PartNumber=number, CopySource=f"{bucket}/{source}")
+            parts.append({"PartNumber": number, "ETag": copied["CopyPartResult"]["ETag"]})
+        ada.s3.complete_multipart_upload(**where, MultipartUpload={"Parts": parts})
+
+    seed = random.randbytes(16 * MIB)
+    for key, content in [("seed", seed), ("end", b"end"), ("genome", b"old"), ("copy", b"old")]:
+        ada.s3.put_object(Bucket=bucket, Key=key, Body=content)
+    ada.pactfs("chmod", "600", f"/{bucket}/genome")
+    join("gib", ["seed"] * 64)
+    join("genome", ["gib"] * 100 + ["end"])
+    ada.s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/genome")
+    for key in ["genome", "copy"]:
+        for wanted, content in [("-5", seed[-2:] + b"end"), (f"{(37 << 30) - 2}-{(37 << 30) + 1}", seed[-2:] + seed[:2])]:
+            assert ada.s3.get_object(Bucket=bucket, Key=key, Range=f"bytes={wanted}")["Body"].read() == content
+    assert ada.json("stat", f"/{bucket}/genome")["mode"] == 0o600
+    ada.pactfs("rm", "-r", f"/{bucket}")

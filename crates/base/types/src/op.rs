@@ -399,7 +399,7 @@ pub enum Op {
     /// nowhere is removed. Since format 9.
     Detach {
         path: FsPath,
-        with_bytes: bool,
+        how: Detachment,
     },
     /// Makes a file or folder at `to` that lets in nobody whom `from` keeps out. `with_bytes` it is a clone, and the name must be free.
     /// Otherwise it is empty and its owner may fill it, and whatever has the name already is left. Since format 9.
@@ -407,6 +407,12 @@ pub enum Op {
         from: FsPath,
         to: FsPath,
         with_bytes: bool,
+    },
+    /// Appends all of `from`, which the transaction has not written, to a file that it has made. As with `Clone` the blocks are shared,
+    /// and there may be any number of them. Since format 9.
+    AppendClone {
+        from: FsPath,
+        to: FsPath,
     },
     /// Since when `path` has led to what it does: the latest ctime of its file and of the links on the way, or move of a folder there.
     /// Unlike an mtime, that does not go back when something older takes the path. It is not validated. Since format 9.
@@ -556,6 +562,15 @@ pub enum IfExists {
     /// As `Truncate`, for a copy of some other file. It gets the mode given, and may be written for the rest of the
     /// step whatever that is. Another user's file keeps its mode, and is refused if the copy would not be safe there.
     Overwrite,
+}
+
+/// See [`Op::Detach`]. Since format 9.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detachment {
+    Empty,
+    WithBytes,
+    /// As `Empty`, and even a file that has no other name gives way.
+    Anew,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

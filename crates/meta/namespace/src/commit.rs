@@ -235,8 +235,7 @@ impl Draft {
     fn fetch_loans(&self, transaction: &Transaction, files: &mut BTreeMap<InodeId, FileChange<'_>>) -> Result<()> {
         let mut allowance = EXTENTS_REPLACED_MAX;
         for change in files.values_mut() {
-            let Some(loan) = change.patch.loan() else { continue };
-            for extent in self.lent(loan, change.staged.map_or(0, |staged| staged.until)) {
+            for extent in self.lent(change.patch.loans(), change.staged.map_or(0, |staged| staged.until)) {
                 allowance = allowance.checked_sub(1).ok_or_else(|| Error::no_space(too_large(transaction.id())))?;
                 change.borrowed.extend(change.patch.showing(extent));
             }

@@ -91,7 +91,7 @@ impl Transaction {
         for (file, content) in self.contents() {
             let patch = content.patch();
             // The extents of a loan may be staged, which decides the keys of the file's other extents too.
-            if !self.made(merge.inode(file)) || patch.loan().is_some() {
+            if !self.made(merge.inode(file)) || !patch.loans().is_empty() {
                 unfinished.extend(content.may_survive().map(|extent| extent.block));
                 continue;
             }

@@ -19,15 +19,19 @@ use crate::sequencer::deferred_work::DeferredWork;
 use crate::transaction::{Loan, Patch, Transaction};
 
 impl Transaction {
-    pub(crate) fn loans(&self) -> impl Iterator<Item = (InodeId, &Patch, Loan)> {
-        self.contents().filter_map(|(file, content)| Some((file, content.patch(), content.patch().loan()?)))
+    /// Each file that has any, with the end of its last.
+    pub(crate) fn loans(&self) -> impl Iterator<Item = (InodeId, &Patch, u64)> {
+        self.contents()
+            .filter_map(|(file, content)| Some((file, content.patch(), content.patch().loans().last()?.until)))
     }
 }
 
 impl Draft {
-    /// The extents of a loan from `offset` on. The borrower must have no conflict.
-    pub(crate) fn lent(&self, loan: Loan, offset: u64) -> impl Iterator<Item = FileExtent> {
-        self.view().extents(loan.lender, offset..loan.until)
+    /// The extents of a file's loans from `offset` on. The borrower must have no conflict.
+    pub(crate) fn lent<'a>(&'a self, loans: &'a [Loan], offset: u64) -> impl Iterator<Item = FileExtent> + 'a {
+        loans[loans.partition_point(|loan| loan.until <= offset)..].iter().flat_map(move |&loan| {
+            self.view().extents(loan.lender, loan.lent_in(offset..u64::MAX)).map(move |extent| loan.shift(extent))
+        })
     }
 
     /// Stages some more of a transaction's large copies, unless it would conflict or pass a quota, and returns whether it did. If so, call it
@@ -39,8 +43,8 @@ impl Draft {
         }
         let Position(era) = self.position();
         let staged_of = |file| transaction.staging.get(&file).copied().unwrap_or(Staged { era, ..Staged::default() });
-        let next = transaction.loans().find(|&(file, _, loan)| staged_of(file).until < loan.until);
-        let Some((file, patch, loan)) = next.filter(|_| self.would_admit(transaction)) else { return false };
+        let next = transaction.loans().find(|&(file, _, until)| staged_of(file).until < until);
+        let Some((file, patch, until)) = next.filter(|_| self.would_admit(transaction)) else { return false };
         let mut staged = staged_of(file);
         let key = staged_key(file, staged.era);
         if !transaction.staging.contains_key(&file) {
@@ -49,8 +53,8 @@ impl Draft {
             return false;
         }
         let round = self.thresholds.round_extents_max;
-        let lent = Vec::from_iter(self.lent(loan, staged.until).take(round));
-        staged.until = lent.get(round - 1).map_or(loan.until, FileExtent::end);
+        let lent = Vec::from_iter(self.lent(patch.loans(), staged.until).take(round));
+        staged.until = lent.get(round - 1).map_or(until, FileExtent::end);
         staged.extents += lent.len();
         let (shape, (copies, coding)) = (Shape::all_in(staged.era), transaction.storage_of(file));
         let mut references = References::default();

@@ -5,7 +5,7 @@ use std::ops::Range;
 use http::HeaderMap;
 use pactfs_client::Transaction;
 use pactfs_types::FsPath;
-use pactfs_types::op::{Op, Removal, Step};
+use pactfs_types::op::{Detachment, Op, Removal, Step};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{check_version, find_bucket, path_of};
@@ -43,18 +43,15 @@ pub async fn object(
         let (mut ops, written_by) = match &target.existing {
             None if !to.must_be_folder() => {
                 let clone = Op::Imitate { from: from.clone(), to: to.clone(), with_bytes: true };
-                ([target.make_way(false), vec![clone]].concat(), txn.id())
+                ([target.make_way(Detachment::Empty), vec![clone]].concat(), txn.id())
             }
             // It has the bytes already.
             Some(existing) if existing.stat.inode == source.stat.inode && !to.must_be_folder() => {
-                caller.run(&txn, target.make_way(true)).await.or_s3()?;
+                caller.run(&txn, target.make_way(Detachment::WithBytes)).await.or_s3()?;
                 let own = caller.run(&txn, Object::ops(&to, Look::Stat)).await.and_then(Object::from_answers);
                 (Step::new(), own.or_s3()?.stat.changed_by)
             }
-            _ => {
-                let bytes = share_range(&from, 0..source.stat.size, &to, 0);
-                (target.make_empty(NewPermissions::Like(&from)).into_iter().chain(bytes).collect(), txn.id())
-            }
+            _ => (target.join(NewPermissions::Like(&from), vec![(from.clone(), source.stat.size)]), txn.id()),
         };
         // A clone has its source's headers. If it is write-protected too, they can only be kept, along with their time.
         let is_protected = target.existing.is_none() && given.is_none() && source.stat.mode & 0o200 == 0;

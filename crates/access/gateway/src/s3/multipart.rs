@@ -8,7 +8,7 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 use super::place::{find_bucket, path_of};
 use super::receive::{BODY_BYTES_MAX, given_fields, receive, stated_length};
 use super::target::{NewPermissions, Target};
-use super::uploads::{PARTS_MAX, Upload, of_upload, path_field, share_range};
+use super::uploads::{PARTS_MAX, Upload, of_upload, path_field};
 use crate::callers::{Admitted, Caller};
 use crate::checksums::{Algorithm, checksum_field};
 use crate::conditions::Conditions;
@@ -150,12 +150,8 @@ async fn assemble(
         None => NewPermissions::Private,
     };
     let target = Target::look(caller, &txn, path.clone(), &Conditions::of(&request.headers, "")).await?;
-    let mut ops = target.make_empty(permissions);
-    let mut offset = 0;
-    for (number, part) in parts {
-        ops.extend(share_range(&upload.part(*number)?, 0..part.stat.size, path, offset));
-        offset += part.stat.size;
-    }
+    let sources = parts.iter().map(|(number, part)| Ok((upload.part(*number)?, part.stat.size)));
+    let mut ops = target.join(permissions, sources.collect::<S3Result<_>>()?);
     ops.extend(description.ops(path, txn.id(), now_ns()));
     // A tree would count against the quota until it has been taken apart, and so together with the object.
     for (number, _) in &stored {

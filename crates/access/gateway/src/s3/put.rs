@@ -4,6 +4,7 @@
 
 use pactfs_types::ErrorKind;
 use pactfs_types::datanode::PART_BYTES;
+use pactfs_types::op::Detachment;
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::place::{find_bucket, path_of};
@@ -33,7 +34,7 @@ pub async fn put(
     let received = receive(&change, &request, body, Some(target.copies), None).await?;
     let (txn, headers) = (change.own_transaction().expect("it is part of no other"), received.headers());
     let describe = received.describe(fields).ops(&target.path, txn, now_ns());
-    change.extend(caller.confined(target.make_empty(NewPermissions::Usual)));
+    change.extend(caller.confined(target.make_empty(NewPermissions::Usual, Detachment::Empty)));
     received.write_to(&mut change, &target.path).await?;
     change.extend(describe);
     match change.apply().await {

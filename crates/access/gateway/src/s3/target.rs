@@ -5,16 +5,20 @@
 //! that takes the right to write it.
 
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, IfExists, Kind, Op, Rights, Step};
+use pactfs_types::op::{Answer, Detachment, IfExists, Kind, Op, Rights, Step};
 use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath};
 use s3s::S3Result;
 
 use super::place::{by_no_link, found_bucket, stat_folder};
+use super::uploads::share_range;
 use crate::callers::Caller;
 use crate::conditions::Conditions;
 use crate::errors::{OrS3, from_fs, is_absence};
 use crate::object::{Look, Object};
+
+/// One commit can lay only so many extents in a file that exists. A larger object is a new file, which can borrow any number.
+const IN_PLACE_BYTES_MAX: u64 = 8 << 30;
 
 /// Who may use an object whose key is new.
 #[derive(Clone, Copy)]
@@ -88,7 +92,7 @@ impl Target {
 
     /// These make the folders above it, but never its bucket, and part it from other keys. If the write is conditional they fail, as
     /// existing or as not found, unless the commit finds what [`Self::look`] did. So nobody's change comes in between.
-    pub fn make_way(&self, keeps_bytes: bool) -> Step {
+    pub fn make_way(&self, how: Detachment) -> Step {
         let (path, parent) = (self.path.clone(), self.folders.last().expect("it is in a bucket").clone());
         let mut ops = vec![stat_folder(&self.folders[0]), by_no_link(&path), Op::ImplyFolders { path: parent }];
         ops.push(Op::Confine { depth: Scope::S3.depth() });
@@ -97,13 +101,27 @@ impl Target {
         {
             ops.push(Op::ExpectVersion { path: path.clone(), inode: stat.inode, version: stat.file_version() });
         }
-        ops.extend((!path.must_be_folder()).then_some(Op::Detach { path, with_bytes: keeps_bytes }));
+        ops.extend((!path.must_be_folder()).then_some(Op::Detach { path, how }));
+        ops
+    }
+
+    /// These make way, and give it the bytes of other files, each of which comes with its size.
+    pub fn join(&self, permissions: NewPermissions<'_>, sources: Vec<(FsPath, u64)>) -> Step {
+        if sources.iter().map(|(_, size)| size).sum::<u64>() > IN_PLACE_BYTES_MAX {
+            let appends = sources.into_iter().map(|(from, _)| Op::AppendClone { from, to: self.path.clone() });
+            return self.make_empty(permissions, Detachment::Anew).into_iter().chain(appends).collect();
+        }
+        let (mut ops, mut offset) = (self.make_empty(permissions, Detachment::Empty), 0);
+        for (from, size) in sources {
+            ops.extend(share_range(&from, 0..size, &self.path, offset));
+            offset += size;
+        }
         ops
     }
 
     /// These make way, and leave an empty file there, or a folder.
-    pub fn make_empty(&self, permissions: NewPermissions<'_>) -> Step {
-        let (path, mut ops) = (self.path.clone(), self.make_way(false));
+    pub fn make_empty(&self, permissions: NewPermissions<'_>, how: Detachment) -> Step {
+        let (path, mut ops) = (self.path.clone(), self.make_way(how));
         let mut must_be_new = self.is_conditional && self.existing.is_none();
         if let NewPermissions::Like(original) = permissions {
             ops.push(Op::Imitate { from: original.clone(), to: path.clone(), with_bytes: false });

@@ -106,7 +106,7 @@ fn allows(scope: &Scope, op: &Op) -> bool {
         | Op::ChangeXattr { path, .. }
         | Op::Remove { path, .. }
         | Op::ExpectVersion { path, .. } => reaches(path),
-        Op::Imitate { from, to, .. } | Op::CloneRange { from, to, .. } => reaches(from) && reaches(to),
+        Op::Imitate { from, to, .. } | Op::AppendClone { from, to } | Op::CloneRange { from, to, .. } => reaches(from) && reaches(to),
         _ => false,
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use pactfs_namespace::Transaction;
 use pactfs_types::Error;
-use pactfs_types::op::{Op, Step, StepResult};
+use pactfs_types::op::{Detachment, Op, Step, StepResult};
 
 use crate::admission::Permit;
 use crate::coordinator::Coordinator;
@@ -80,7 +80,8 @@ pub(crate) fn may_be_brief(steps: &[Step]) -> bool {
             op,
             Op::Clone { .. }
                 | Op::Imitate { with_bytes: true, .. }
-                | Op::Detach { with_bytes: true, .. }
+                | Op::Detach { how: Detachment::WithBytes, .. }
+                | Op::AppendClone { .. }
                 | Op::CloneAt { .. }
                 | Op::CloneRange { .. }
                 | Op::CloneRangeAt { .. }

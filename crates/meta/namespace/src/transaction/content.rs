@@ -4,7 +4,7 @@
 //! kept as a list of edits, beside the patch that those come to on the snapshot's file. The patch serves the
 //! transaction's own reads, and its commit too, unless an append has to move because the file's size has changed.
 //!
-//! A large copy does not hold its original's extents. It has a [`Loan`] of them, beneath its own.
+//! A large copy does not hold its original's extents. It has a [`Loan`] of them, beneath its own, or one for each of several originals.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -23,7 +23,7 @@ pub(super) enum FileEdit {
     /// The extent's own offset is ignored.
     Append(FileExtent),
     Truncate(u64),
-    /// Only for a new file that has just been given its size.
+    /// Only for a new file that has just been given its size, and after its other loans.
     Borrow(Loan),
     /// To at least this size.
     Extend(u64),
@@ -33,11 +33,25 @@ pub(super) enum FileEdit {
     },
 }
 
-/// The first bytes of a file of the snapshot, which show wherever the borrower has written none.
+/// The first bytes of a file of the snapshot, which show from `start` on wherever the borrower has written none.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Loan {
     pub lender: InodeId,
+    /// These are offsets in the borrower.
+    pub start: u64,
     pub until: u64,
+}
+
+impl Loan {
+    /// What of the lender shows in a range of the borrower.
+    pub fn lent_in(self, range: Range<u64>) -> Range<u64> {
+        range.start.max(self.start) - self.start..range.end.min(self.until).saturating_sub(self.start)
+    }
+
+    /// Where one of the lender's extents shows.
+    pub fn shift(self, extent: FileExtent) -> FileExtent {
+        FileExtent { offset: extent.offset + self.start, ..extent }
+    }
 }
 
 /// An edit would reach past [`FILE_BYTES_MAX`].
@@ -58,7 +72,8 @@ pub(crate) struct Patch {
     written_to: u64,
     /// Whether some extent is where it is because of `base_size`.
     floats: bool,
-    loan: Option<Loan>,
+    /// In order, and apart.
+    loans: Vec<Loan>,
 }
 
 /// What must still be true of a file's size at commit, for a read to have been right.
@@ -79,7 +94,7 @@ impl Patch {
             punched: RangeSet::new(),
             written_to: 0,
             floats: false,
-            loan: None,
+            loans: Vec::new(),
         }
     }
 
@@ -160,8 +175,8 @@ impl Patch {
         self.extents.ending_after(0)
     }
 
-    pub fn loan(&self) -> Option<Loan> {
-        self.loan
+    pub fn loans(&self) -> &[Loan] {
+        &self.loans
     }
 
     /// The parts of `beneath` that none of its own extents cover, and in which no hole was punched.
@@ -223,9 +238,15 @@ impl Patch {
                 self.size = size;
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
                 self.floats &= size > 0;
-                self.loan = self.loan.map(|loan| Loan { until: loan.until.min(size), ..loan });
+                while self.loans.pop_if(|loan| loan.start > size).is_some() {}
+                self.loans.last_mut().into_iter().for_each(|loan| loan.until = loan.until.min(size));
             }
-            FileEdit::Borrow(loan) => self.loan = Some(loan),
+            FileEdit::Borrow(loan) => {
+                if loan.start < loan.until {
+                    self.punched.remove(loan.start..loan.until);
+                }
+                self.loans.push(loan);
+            }
         }
         Ok(())
     }

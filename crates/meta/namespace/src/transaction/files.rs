@@ -12,6 +12,7 @@ use pactfs_types::open_files::FileVersion;
 use pactfs_types::ticket::BaseId;
 use pactfs_types::{BlockId, Error, FsPath, InodeId, Result, TxnId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Transaction;
 use super::content::{FileEdit, Loan, Patch, SizeNeed};
@@ -126,24 +127,47 @@ impl Transaction {
     }
 
     /// What of the snapshot shows through this transaction's writes to a file.
-    fn beneath(&self, file: InodeId) -> Loan {
-        let patch = self.writes.contents.get(&file).map(|content| content.patch());
-        let until = if self.made(file) { 0 } else { patch.and_then(Patch::cut).unwrap_or(u64::MAX) };
-        patch.and_then(Patch::loan).unwrap_or(Loan { lender: file, until })
+    fn beneath(&self, file: InodeId) -> SmallVec<[Loan; 1]> {
+        match self.writes.contents.get(&file).map(|content| content.patch()) {
+            Some(patch) if self.made(file) => patch.loans().into(),
+            None if self.made(file) => SmallVec::new(),
+            patch => [Loan { lender: file, start: 0, until: patch.and_then(Patch::cut).unwrap_or(u64::MAX) }].into(),
+        }
+    }
+
+    fn extents_lent(&self, loan: Loan) -> usize {
+        self.snapshot.view().extents(loan.lender, loan.lent_in(0..u64::MAX)).count()
+    }
+
+    /// For [`Op::AppendClone`](op::Op::AppendClone).
+    pub(super) fn append_clone(&mut self, from: &FsPath, to: &FsPath) -> Result<()> {
+        let (lender, file) = (self.open_file(from, READ)?.0, self.open_file(to, WRITE)?.0);
+        if !self.made(file) || self.made(lender) || self.writes.contents.contains_key(&lender) {
+            return Err(Error::invalid(format!("{to} must be new, and {from} as the transaction has found it")));
+        }
+        self.check_kept(lender, from)?;
+        let start = self.read_size(file);
+        let loan = Loan { lender, start, until: start.saturating_add(self.read_size(lender)) };
+        self.reads.whole(lender);
+        self.writes.borrowed += self.extents_lent(loan);
+        [FileEdit::Truncate(loan.until), FileEdit::Borrow(loan)]
+            .into_iter()
+            .try_for_each(|edit| self.edit(file, edit, to))
     }
 
     /// The edits that would give an empty file the same bytes.
     pub(super) fn edits_that_make(&mut self, original: InodeId, from: &FsPath) -> Result<Vec<FileEdit>> {
         self.check_kept(original, from)?;
         let size = self.read_size(original);
-        let beneath = self.beneath(original);
-        let loan = Loan { until: beneath.until.min(size), ..beneath };
-        let count = self.snapshot.view().extents(loan.lender, 0..loan.until).count();
+        let loans =
+            Vec::from_iter(self.beneath(original).into_iter().map(|it| Loan { until: it.until.min(size), ..it }));
+        let count = loans.iter().map(|&loan| self.extents_lent(loan)).sum::<usize>();
         if count > self.unborrowed_extents_max {
-            self.reads.whole(loan.lender);
+            loans.iter().for_each(|loan| self.reads.whole(loan.lender));
             self.writes.borrowed += count;
             let own = self.writes.contents.get(&original).into_iter().flat_map(|it| it.patch().edits_over_loan());
-            return Ok([FileEdit::Truncate(size), FileEdit::Borrow(loan)].into_iter().chain(own).collect());
+            let borrowing = loans.into_iter().map(FileEdit::Borrow);
+            return Ok([FileEdit::Truncate(size)].into_iter().chain(borrowing).chain(own).collect());
         }
         let (mut edits, mut offset, mut stored_to) = (Vec::new(), 0, 0);
         while offset < size {
@@ -353,22 +377,30 @@ impl Transaction {
                 &unedited
             }
         };
-        let Loan { lender, until: shown_to } = self.beneath(file);
+        let loans = self.beneath(file);
         let within = range.start..patch.size().clamp(range.start, range.end);
         let mut page = ExtentPage { extents: Vec::new(), end: within.end, end_of_file: patch.size() < range.end };
         let own_extents = patch.meeting(within.clone()).filter_map(|extent| extent.cut_to(within.clone()));
         let mut gap_start = within.start;
         for own in own_extents.map(Some).chain([None]) {
-            let gap = gap_start..own.map_or(within.end, |own| own.offset).min(shown_to);
-            for part in patch.unpunched(gap) {
-                if part.start >= page.end {
+            let gap = gap_start..own.map_or(within.end, |own| own.offset);
+            let parts = patch.unpunched(gap).flat_map(|part| {
+                let later = &loans[loans.partition_point(|loan| loan.until <= part.start)..];
+                later
+                    .iter()
+                    .take_while(move |loan| loan.start < part.end)
+                    .map(move |&loan| (loan, part.start..part.end))
+            });
+            for (loan, part) in parts {
+                if part.start.max(loan.start) >= page.end {
                     break;
                 }
-                let extents_in = |range: Range<u64>| snapshot.extents(lender, range);
+                let extents_in = |range: Range<u64>| snapshot.extents(loan.lender, range);
                 let bytes_of = |extent: FileExtent| u64::from(extent.bytes);
-                let stored_bytes = extents_in(part.clone()).take_while(|&extent| page.add(extent)).map(bytes_of).sum();
-                let read = part.start..part.end.min(page.end);
-                self.reads.range(lender, read.clone(), |new| {
+                let shown = extents_in(loan.lent_in(part.clone())).take_while(|&extent| page.add(loan.shift(extent)));
+                let stored_bytes = shown.map(bytes_of).sum();
+                let read = loan.lent_in(part.start..part.end.min(page.end));
+                self.reads.range(loan.lender, read.clone(), |new| {
                     if new == read { stored_bytes } else { extents_in(new).map(bytes_of).sum() }
                 });
             }

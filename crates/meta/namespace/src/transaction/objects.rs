@@ -7,7 +7,7 @@ use std::iter;
 use bytes::Bytes;
 use pactfs_types::acl::AclChange;
 use pactfs_types::objects::IMPLIED_FOLDER;
-use pactfs_types::op::{AttributeChange, Fields, Kind};
+use pactfs_types::op::{AttributeChange, Detachment, Fields, Kind};
 use pactfs_types::{ErrorKind, Format, FsPath, InodeId, Result};
 
 use super::Transaction;
@@ -35,18 +35,22 @@ impl Transaction {
     }
 
     /// For [`Op::Detach`](pactfs_types::op::Op::Detach).
-    pub(super) fn detach(&mut self, path: &FsPath, with_bytes: bool) -> Result<()> {
+    pub(super) fn detach(&mut self, path: &FsPath, how: Detachment) -> Result<()> {
         let place = self.resolve(path, Resolution::ToName)?;
         let entry = match place.entry {
             Some(entry) if entry.kind == Kind::Symlink => entry,
-            Some(entry) if entry.kind == Kind::File && self.has_other_names(entry.inode)? => entry,
+            Some(entry)
+                if entry.kind == Kind::File && (how == Detachment::Anew || self.has_other_names(entry.inode)?) =>
+            {
+                entry
+            }
             _ => return Ok(()),
         };
         let name = self.require_rename(&place)?;
         let successor = match self.open_file(path, WRITE) {
             Ok((file, shared)) => {
                 let into = (place.folder_id(), &place.folder);
-                let (own, made) = if with_bytes {
+                let (own, made) = if how == Detachment::WithBytes {
                     let original = self.read_original(DirEntry { inode: file, kind: Kind::File }, path)?;
                     self.make_copy(&original, into, &place.folder, path)?
                 } else {

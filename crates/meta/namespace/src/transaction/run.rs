@@ -103,6 +103,7 @@ impl Transaction {
                 Op::Rename { .. }
                     | Op::Clone { .. }
                     | Op::Imitate { .. }
+                    | Op::AppendClone { .. }
                     | Op::CloneRange { .. }
                     | Op::Link { .. }
                     | Op::ExpectLastLink { .. }
@@ -179,7 +180,8 @@ impl Transaction {
             Op::Arrival { path } => return self.arrival_ns(path).map(Answer::Time),
 
             Op::ImplyFolders { path } => self.imply_folders(path)?,
-            Op::Detach { path, with_bytes } => self.detach(path, *with_bytes)?,
+            Op::Detach { path, how } => self.detach(path, *how)?,
+            Op::AppendClone { from, to } => self.append_clone(from, to)?,
             Op::Imitate { from, to, with_bytes } => self.imitate(from, to, *with_bytes)?,
             Op::Mkdir { path, parents, mode } => self.mkdir(path, *parents, *mode)?,
             Op::Create { path, if_exists, mode } => self.create(path, *if_exists, *mode)?,

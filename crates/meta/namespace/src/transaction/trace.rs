@@ -227,9 +227,10 @@ impl Trace {
             | Op::PunchHole { path, .. } => on(Action::Write, path),
             Op::Truncate { path, size } => with(on(Action::Truncate, path), &format!("size {size}")),
             Op::Rename { from, to, .. } => between(Action::Rename, from, to),
-            Op::Clone { from, to, .. } | Op::CloneRange { from, to, .. } | Op::Imitate { from, to, .. } => {
-                between(Action::Copy, from, to)
-            }
+            Op::Clone { from, to, .. }
+            | Op::CloneRange { from, to, .. }
+            | Op::Imitate { from, to, .. }
+            | Op::AppendClone { from, to } => between(Action::Copy, from, to),
             Op::CloneAt { snapshot, from, to, .. } | Op::CloneRangeAt { snapshot, from, to, .. } => {
                 let path = Some(self.past_detour.as_deref().unwrap_or(from.as_str()).to_owned());
                 with(Access { path, ..between(Action::Copy, from, to) }, &format!("at {snapshot}"))

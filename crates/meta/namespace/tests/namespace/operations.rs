@@ -123,7 +123,8 @@ fn a_big_tree_is_cloned_whole_and_moved_and_removed_in_a_few_rows() {
     assert!(matches!(&txn.run(&[list]).unwrap()[0], Answer::Listing(page) if page.more));
     run_each(&mut fs, &mut txn, ["mv /a /c".into(), "rm-r /b".into()].into_iter());
     fs.commit(&txn).unwrap();
-    assert!(fs.draft().bytes() <= 200, "{} bytes", fs.draft().bytes());
+    // The time of the move is a row of its own, of 23 bytes.
+    assert!(fs.draft().bytes() <= 200 + 23, "{} bytes", fs.draft().bytes());
     fs.draft().do_deferred_work(100);
     assert!(fs.draft().bytes() < 10_000 && fs.draft().has_deferred_work());
     fs.tidy(&[]);

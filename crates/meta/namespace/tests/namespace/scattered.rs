@@ -3,6 +3,8 @@
 use pactfs_namespace::{Holes, Transaction};
 use pactfs_types::op::WriteAt;
 use pactfs_types::{ErrorKind, Position};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::{Action, BLOCK_BYTES, Filesystem};
 use crate::script::{Script, parse};
@@ -199,4 +201,59 @@ fn thousands_of_writes_find_the_extents_and_the_holes_that_they_meet() {
         script.play(&format!("now read /f {} 1000 => {}", nth * 1000, str::from_utf8(part).unwrap()));
     }
     assert_all_is_freed(script.play("now rm /f"));
+}
+
+/// A vector of bytes is the model. The joined file is edited between its parts, and is then copied.
+#[test]
+fn a_file_that_is_joined_from_clones_has_their_bytes() {
+    for seed in 0..200 {
+        let (mut dice, mut script) = (StdRng::seed_from_u64(seed), with_pieces(6));
+        script.play("now put /a abcdef; write /a 2 Q \n now create /empty \n now put /b uvwxyz; truncate /b 9");
+        script.fs.thresholds.round_extents_max = dice.random_range(1..4);
+        let parts = [("/f", "x...x...x...x...x...x"), ("/a", "abQdef"), ("/empty", ""), ("/b", "uvwxyz...")];
+        let (mut steps, mut model) = (vec!["create /g".to_owned()], Vec::new());
+        for _ in 0..8 {
+            let (at, (part, bytes)) = (dice.random_range(0..model.len() + 4), parts[dice.random_range(0..4)]);
+            steps.push(match dice.random_range(0..7) {
+                0 => {
+                    model.resize(at, b'.');
+                    format!("truncate /g {at}")
+                }
+                1 => {
+                    model.resize(model.len().max(at + 1), b'.');
+                    model[at] = b'W';
+                    format!("write /g {at} W")
+                }
+                2 => {
+                    model.iter_mut().skip(at).take(9).for_each(|byte| *byte = b'.');
+                    format!("punch /g {at} 9")
+                }
+                _ => {
+                    model.extend(bytes.bytes());
+                    format!("cp-append {part} /g")
+                }
+            });
+        }
+        let (steps, model) = (steps.join("; ") + "; cp /g /h; rm /a", String::from_utf8(model).unwrap());
+        script.play(&format!("reader {steps}; cat /g => {model} \n reader cat /h => {model} \n reader abort"));
+        let mut txn = begin(&mut script.fs, &steps);
+        if seed % 2 == 0 {
+            stage_all(&mut script.fs, &mut txn);
+        }
+        script.fs.commit(&txn).unwrap();
+        script.play("now rm /f; rm /b; rm /empty").tidy();
+        script.play(&format!("now cat /g => {model} \n now cat /h => {model} \n now rm /g; rm /h"));
+        assert_all_is_freed(&mut script);
+    }
+}
+
+#[test]
+fn a_join_conflicts_with_a_change_to_any_part() {
+    with_pieces(6).play(
+        "now put /a abcdef
+        t create /g; cp-append /f /g; cp-append /a /g
+        t cp-append /f /a => invalid
+        now write /a 1 B
+        t commit          => conflict",
+    );
 }

@@ -168,6 +168,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "read" => Op::Locate { path: path(1), offset: number(2), length: number(3) },
         "mv" | "mv-n" => Op::Rename { from: path(1), to: path(2), replace: words[0] == "mv" },
         "cp" | "cp-r" => Op::Clone { from: path(1), to: path(2), recursive: words[0] == "cp-r" },
+        "cp-append" => Op::AppendClone { from: path(1), to: path(2) },
         "cp-at" => Op::CloneAt { snapshot: words[1].into(), from: path(2), to: path(3), recursive: true },
         "unlink" => remove(Removal::File),
         "rmdir" => remove(Removal::EmptyFolder),
