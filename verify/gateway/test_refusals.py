@@ -2,10 +2,12 @@
 
 import base64
 import hashlib
+import resource
 import socket
 import subprocess
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -122,6 +124,8 @@ def test_a_body_that_is_cut_short_or_has_the_wrong_checksum(ada: User, bucket: s
         assert ada.send("PUT", kept, headers, b"%x\r\n%s\r\n%s" % (size, body, end)).code == code
     deletion = b"<Delete><Object><Key>kept</Key></Object></Delete>"
     assert ada.send("POST", f"/{bucket}?delete=", other_md5, deletion).code == "BadDigest"
+    other_hash = {"X-Amz-Content-SHA256": hashlib.sha256(b"other").hexdigest()}
+    assert ada.send("POST", f"/{bucket}?delete=", other_hash, deletion).code == "XAmzContentSHA256Mismatch"
 
 
 def test_a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends(ada: User, kept: str) -> None:
@@ -213,3 +217,20 @@ def test_a_gateway_takes_only_its_own_kind_of_key_and_that_gives_nothing(cluster
     assert "only on loopback" in complaint("gateway", "--config", own, "--listen", "0.0.0.0:0")
     for command in ["ls /", "mkdir /x", "s3-key list", "s3-key add", "user list", "snapshot list"]:
         assert "may not" in complaint(*command.split(), "--cluster", own), command
+
+
+def test_connections_that_show_no_key_give_way(cluster: Cluster, ada: User, kept: str) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with cluster.another_gateway() as (url, _), ExitStack() as stack, ThreadPoolExecutor(1) as thread:
+        upload = send_head("PUT", url + kept, ada.sign("PUT", url + kept, {"Content-Length": "4"}) | {"Expect": "100-continue"})
+        assert upload.recv(100).startswith(b"HTTP/1.1 100")
+        strangers = [stack.enter_context(send_head("HEAD", url + kept, {})) for _ in range(4095)]
+        reading = thread.submit(fetch, url + kept, headers=ada.sign("GET", url + kept, {}))
+        # So no stranger is closed for its silence.
+        while wait([reading], timeout=1).not_done:
+            for stranger in strangers:
+                with suppress(ConnectionError):
+                    stranger.sendall(b"HEAD / HTTP/1.1\r\n\r\n")
+        assert reading.result().body == b"kept"
+        upload.sendall(b"kept")
+        assert read_reply(upload).status == 200

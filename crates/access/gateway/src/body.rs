@@ -14,9 +14,11 @@ use bytes::Bytes;
 use http::{Method, Request};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
+use s3s::crypto::{Checksum, Sha256};
 use s3s::{S3Error, s3_error};
 use tokio::time::Sleep;
 
+use crate::errors::wrong_hash;
 use crate::headers::text;
 
 /// Enough for the 10,000 parts of an upload, with their checksums.
@@ -39,6 +41,7 @@ pub struct RawBody {
     incoming: Incoming,
     log: Arc<BodyLog>,
     is_copied: bool,
+    stated_hash: Option<Vec<u8>>,
     chunks: Option<Chunks>,
     ready: VecDeque<Bytes>,
     silence: Option<Pin<Box<Sleep>>>,
@@ -72,7 +75,9 @@ impl RawBody {
         let chunks = encoding.map(|it| Chunks::new(!it.starts_with("UNSIGNED")));
         let (log, is_copied) = (Arc::<BodyLog>::default(), parts.method == Method::POST && chunks.is_none());
         parts.extensions.insert(log.clone());
-        let body = Self { incoming, log, is_copied, chunks, ready: VecDeque::new(), silence: None, bytes_in };
+        let stated_hash = text(&parts.headers, "x-amz-content-sha256").and_then(|it| hex::decode(it).ok());
+        let body =
+            Self { incoming, log, is_copied, stated_hash, chunks, ready: VecDeque::new(), silence: None, bytes_in };
         Request::from_parts(parts, s3s::Body::http_body(body))
     }
 
@@ -95,6 +100,12 @@ impl RawBody {
                 )));
             }
             copy.extend_from_slice(&bytes);
+            // `s3s` would call this an internal error, after which a client must fear that its request was done.
+            if self.incoming.is_end_stream()
+                && self.stated_hash.as_ref().is_some_and(|it| *it != Sha256::checksum(&copy))
+            {
+                return Poll::Ready(Err(wrong_hash()));
+            }
         }
         match &mut self.chunks {
             Some(chunks) => chunks.pass(bytes, &mut self.ready)?,

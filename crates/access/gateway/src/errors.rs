@@ -32,6 +32,11 @@ pub fn custom(code: &'static str, status: StatusCode, message: String) -> S3Erro
     error
 }
 
+pub fn wrong_hash() -> S3Error {
+    let message = "the body does not have the hash that x-amz-content-sha256 states".to_owned();
+    custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message)
+}
+
 pub fn unexpected() -> Error {
     Error::unavailable("the coordinator gave an answer of the wrong kind")
 }

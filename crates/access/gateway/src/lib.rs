@@ -20,6 +20,7 @@ mod links;
 #[expect(unsafe_code, reason = "it calls a C library")]
 mod md5;
 mod object;
+mod places;
 mod s3;
 mod server;
 mod spelling;

@@ -15,6 +15,7 @@ use crate::download::{Download, Wanted, download};
 use crate::errors::{OrS3, from_fs, no_such_key};
 use crate::headers::{parameter, percent_encode, set};
 use crate::index::index;
+use crate::places::keep_place;
 
 /// A link's URL is its gateway's, this, and its token. No bucket has the system folder's name.
 pub const LINK_URL_PREFIX: &str = "/.pactfs/share/";
@@ -40,6 +41,7 @@ async fn serve(callers: &Callers, request: &Parts, rest: &str) -> S3Result<Respo
         return Err(from_fs(Error::unknown_token()));
     };
     let admitted = admitted.admit()?;
+    keep_place(&request.extensions);
     let below = percent_decode_str(below).decode_utf8().map_err(|_| s3_error!(InvalidURI, "a name is not UTF-8"))?;
     below.split_terminator('/').try_for_each(check_name).map_err(|_| s3_error!(InvalidURI, "that can be no path"))?;
     let path = match is_folder {

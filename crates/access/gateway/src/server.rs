@@ -19,7 +19,6 @@ use s3s::service::S3Service;
 use s3s::{Body, S3Result, s3_error};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
@@ -27,6 +26,7 @@ use crate::body::{BodyLog, RawBody};
 use crate::callers::Callers;
 use crate::headers::{join_repeated, text};
 use crate::links::{self, LINK_URL_PREFIX};
+use crate::places::{Place, Places};
 
 const CONNECTIONS_MAX: usize = 4096;
 /// For a handshake, and for each request's headers.
@@ -100,13 +100,14 @@ impl Gateway {
     }
 
     async fn accept_forever(&self) -> Infallible {
-        let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        let mut places = Places::new(CONNECTIONS_MAX);
         loop {
-            let place = room.clone().acquire_owned().await.expect("never closed");
             match self.listener.accept().await {
                 Ok((socket, _)) => {
-                    let shared = self.shared.clone();
-                    tokio::spawn(async move { (shared.receive(socket).await, place) });
+                    let (shared, place) = (self.shared.clone(), places.take().await);
+                    tokio::spawn(async move {
+                        tokio::select! { _ = shared.receive(socket, &place) => {}, () = place.displaced() => {} }
+                    });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -157,17 +158,18 @@ impl Shared {
         }
     }
 
-    async fn receive(self: Arc<Self>, socket: TcpStream) -> Option<()> {
+    async fn receive(self: Arc<Self>, socket: TcpStream, place: &Arc<Place>) -> Option<()> {
         socket.set_nodelay(true).ok()?;
         rustix::net::sockopt::set_tcp_user_timeout(&socket, STALL_TIME_MAX.as_millis() as u32).ok()?;
         match &self.tls {
-            Some(tls) => self.converse(timeout(HEAD_TIME_MAX, tls.accept(socket)).await.ok()?.ok()?).await,
-            None => self.converse(socket).await,
+            Some(tls) => self.converse(timeout(HEAD_TIME_MAX, tls.accept(socket)).await.ok()?.ok()?, place).await,
+            None => self.converse(socket, place).await,
         }
     }
 
-    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) -> Option<()> {
-        let service = hyper::service::service_fn(|request| {
+    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin, place: &Arc<Place>) -> Option<()> {
+        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(place.clone());
             let this = self.clone();
             Box::pin(async move { Ok::<_, Infallible>(this.answer(request).await) })
         });

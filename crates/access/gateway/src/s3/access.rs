@@ -14,6 +14,7 @@ use super::understood;
 use crate::callers::Callers;
 use crate::errors::from_fs;
 use crate::headers::{parameter, text};
+use crate::places::keep_place;
 
 const PRESIGNED_SECONDS_MAX: u32 = 7 * 24 * 3600;
 
@@ -33,6 +34,7 @@ impl S3Access for Access {
         let unsigned = || s3_error!(AccessDenied, "requests must be signed; `pactfs s3-key add` makes a key");
         let caller = self.0.find(&request.credentials().ok_or_else(unsigned)?.access_key).await?;
         check_signature_covers(request.uri(), request.headers())?;
+        keep_place(request.extensions_mut());
         let in_query = understood::check(request.s3_op().name(), request.method(), request.uri(), request.headers())?;
         request.extensions_mut().insert(in_query);
         request.extensions_mut().insert(caller.admit()?);

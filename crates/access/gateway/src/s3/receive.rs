@@ -15,7 +15,7 @@ use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::sync::mpsc;
 
 use crate::checksums::{Algorithm, Digests, Hasher};
-use crate::errors::{OrS3, custom};
+use crate::errors::{OrS3, wrong_hash};
 use crate::headers::{set, text};
 use crate::object::{Description, Fields, is_given_by_users};
 
@@ -156,10 +156,7 @@ impl Parts {
 /// The types of these errors are private to `s3s`.
 fn of_body(error: StdError) -> S3Error {
     match error.to_string() {
-        text if text.ends_with("Sha256Mismatch") => {
-            let message = "the body does not have the hash that x-amz-content-sha256 states".to_owned();
-            custom("XAmzContentSHA256Mismatch", http::StatusCode::BAD_REQUEST, message)
-        }
+        text if text.ends_with("Sha256Mismatch") => wrong_hash(),
         text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk's signature is wrong"),
         _ => s3_error!(IncompleteBody, "the body was cut short, or is malformed"),
     }
