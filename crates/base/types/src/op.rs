@@ -371,8 +371,8 @@ pub enum Op {
     /// From here on, what operations only read is not validated, and a change to a file expects the version that the
     /// snapshot has. This weakens no other transaction's promises.
     UseSnapshotIsolation,
-    /// Lists the paths at which committing would undo what others have committed since the snapshot. The answer is of the
-    /// newest rows, so it is advice: only the commit decides.
+    /// If the commit would lose a conflict, lists the paths that both this transaction and others have changed since the
+    /// snapshot. The answer is of the newest rows, so it is advice: only the commit decides.
     ListClashes,
     /// For the rest of the step, each path must stay in the folder that its first `depth` names lead to, which they must do
     /// by no symbolic link. A link that leads out of it fails as denied. Since format 8.
@@ -418,6 +418,10 @@ pub enum Op {
     /// Unlike an mtime, that does not go back when something older takes the path. It is not validated. Since format 9.
     Arrival {
         path: FsPath,
+    },
+    /// Lists some of the paths that `ListClashes` compares, or all if they are fewer than `count_max`. Since format 9.
+    ListChanges {
+        count_max: u32,
     },
 }
 
@@ -513,6 +517,7 @@ impl Op {
             Label(_)
                 | Self::UseSnapshotIsolation
                 | Self::ListClashes
+                | Self::ListChanges { .. }
                 | Self::SetSchedule { .. }
                 | Self::Guard { .. }
                 | Self::ExpectLasting { .. }

@@ -261,7 +261,7 @@ fn check_allowed(op: &Op) -> Result<()> {
             "{path} can be held, but not opened, inside another process's transaction"
         )));
     }
-    if let Op::UseSnapshotIsolation | Op::ListClashes = op {
+    if let Op::UseSnapshotIsolation | Op::ListClashes | Op::ListChanges { .. } = op {
         return Err(Error::invalid("only the owner of a transaction decides what its commit validates"));
     }
     op.check_user_note()

@@ -239,8 +239,11 @@ impl RunningAttempt {
             return Ok(AttemptVerdict::Beaten(win));
         }
         let ran = self.run_task(self.assignment.attempt.number).await?;
-        let commit =
-            async { if self.has_outputs() { self.commit_with_outputs(ran).await } else { self.commit(ran).await } };
+        let commit = async {
+            let changes = self.refuse_clashes(&ran.txn).await?;
+            let won = if self.has_outputs() { self.commit_with_outputs(ran).await } else { self.commit(ran).await };
+            self.refuse_late_clashes(won, changes).await
+        };
         tokio::select! {
             biased;
             won = commit => won.map(AttemptVerdict::Committed),

@@ -144,7 +144,6 @@ impl RunningAttempt {
         }
         self.keep_log(&folder).await;
         let (input_bytes, printed) = ran?;
-        self.refuse_clashes(&txn).await?;
         let data_folder = data.as_ref().map(|view| view.path().to_owned());
         let data = data.map(|view| view.snapshot());
         let (rows, link_targets, commit_adds_rows) =

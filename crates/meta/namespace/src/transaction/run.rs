@@ -174,6 +174,7 @@ impl Transaction {
                 return Ok(Answer::Rows(rows.map(Box::new)));
             }
             Op::ListClashes => return Ok(Answer::Paths(self.clashes())),
+            Op::ListChanges { count_max } => return Ok(Answer::Paths(self.list_changes(*count_max))),
             Op::Hold { path } => return self.hold(path).map(|()| Answer::Done),
             Op::HoldFolder { path } => return self.hold_folder(path).map(Answer::Stat),
             Op::HasRead { path, ranges } => return self.has_read(path, ranges).map(|()| Answer::Done),

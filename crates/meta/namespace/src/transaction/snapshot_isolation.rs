@@ -8,7 +8,6 @@
 //! two writers of one file the first to commit wins. Write skew is possible. Other transactions validate their own reads
 //! against this one's writes as against any, and so lose nothing.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::mem;
 
@@ -56,52 +55,81 @@ impl Transaction {
         self.make_parent(&Resolved { is_first_look, ..place }, mode).map(drop)
     }
 
-    /// For [`Op::ListClashes`]. Other conflicts, such as a changed mode on the way to a file, would destroy nothing.
+    /// For [`Op::ListClashes`]. A second try would write by the same paths, so those are compared, and not the inodes
+    /// that this one reached: the file that we rewrote may live on unchanged as a backup, with another's in its place.
     pub(super) fn clashes(&self) -> Vec<FsPath> {
-        let newest = Newest(self.snapshot.newest());
+        let (then, newest) = (self.snapshot.view(), Newest(self.snapshot.newest()));
         let merge = self.plan_merge(&newest);
-        let is_folder =
-            |view: ReadView<'_>, name: &Key| view.get::<DirEntry>(name).is_some_and(|it| it.kind == Kind::Dir);
-        let names = self.writes.rows.rows.keys().filter(|key| key.is_in(Table::Entry)).filter_map(|ours| {
-            let name = merge.moved(ours).unwrap_or_else(|| ours.clone());
-            // Two new folders that are too unlike to merge. A second try would use the rival's.
-            let are_new_folders =
-                is_folder(self.view(), ours) && is_folder(newest.0, &name) && self.snapshot.view().row(&name).is_none();
-            (!are_new_folders).then_some(name)
-        });
-        let names = BTreeSet::from_iter(names);
-        let stale = self.reads.stale(&newest, &self.snapshot, &merge, CheckedPrefix::default());
-        let clashes = stale.filter(|stale| match &stale.what {
-            Contested::Row(key) => names.contains(key),
-            Contested::Inode(_) => matches!(stale.how, Read::Version | Read::Listing),
-        });
-        // Our own renames may have changed the paths, and the rival knows nothing of those.
-        let snapshot = LazyCell::new(|| SnapshotNames::of(self));
-        let paths = clashes.filter_map(|clash| snapshot.path_of(&clash.what).or_else(|| clash.subject.parse().ok()));
-        BTreeSet::from_iter(paths).into_iter().collect()
+        let stale = Vec::from_iter(self.reads.stale(&newest, &self.snapshot, &merge, CheckedPrefix::default()));
+        if stale.is_empty() {
+            return Vec::new();
+        }
+        let relisted = BTreeSet::from_iter(stale.iter().filter(|it| it.how == Read::Listing).map(|it| &it.what));
+        let merged = BTreeSet::from_iter(merge.onto.values().copied());
+        let has_changed = |path: &FsPath| match (reached(then, path), reached(newest.0, path)) {
+            (None, Some(new)) => new.kind != Kind::Dir || !merged.contains(&new.inode),
+            (Some(old), Some(new)) if old.inode == new.inode => match old.kind {
+                Kind::File => Fact::Bytes(old.inode).changed(&newest, &self.snapshot).is_some(),
+                _ => relisted.contains(&Contested::Inode(old.inode)),
+            },
+            (old, new) => old.is_some() || new.is_some(),
+        };
+        BTreeSet::from_iter(self.changed_paths().filter(has_changed)).into_iter().collect()
+    }
+
+    /// For [`Op::ListChanges`].
+    pub(super) fn list_changes(&self, count_max: u32) -> Vec<FsPath> {
+        let mut paths = BTreeSet::new();
+        for path in self.changed_paths() {
+            if paths.len() == count_max as usize {
+                break;
+            }
+            paths.insert(path);
+        }
+        paths.into_iter().collect()
+    }
+
+    /// Those of each name that we made or took away, and of each older file whose bytes we changed. Below a folder that we
+    /// renamed a name has two: ours, and the snapshot's, by which others know it.
+    fn changed_paths(&self) -> impl Iterator<Item = FsPath> {
+        let (then, written) = (self.snapshot.view(), &self.writes.rows.rows);
+        let names = BTreeSet::from_iter(self.reads.keys().chain(written.keys()).filter(|key| key.is_in(Table::Entry)));
+        let folders = [then, self.view()].map(|view| FolderNames::of(view, &names));
+        let is_edited =
+            move |name| then.get::<DirEntry>(name).is_some_and(|it| self.writes.contents.contains_key(&it.inode));
+        let changed = names.into_iter().filter(move |name| written.contains_key(*name) || is_edited(name));
+        changed.flat_map(move |name| folders.each_ref().map(|it| it.path_of(name))).flatten()
     }
 }
 
-/// A name that the snapshot has for each inode on the way to a change.
-struct SnapshotNames<'a>(FxHashMap<InodeId, &'a Key>);
+/// The name that one view has for each folder on the way to a change.
+struct FolderNames<'a>(FxHashMap<InodeId, &'a Key>);
 
-impl<'a> SnapshotNames<'a> {
-    fn of(transaction: &'a Transaction) -> Self {
-        let names = transaction.reads.keys().filter(|key| key.is_in(Table::Entry));
-        Self(names.filter_map(|key| Some((transaction.snapshot.view().get::<DirEntry>(key)?.inode, key))).collect())
+impl<'a> FolderNames<'a> {
+    fn of(view: ReadView<'_>, names: &BTreeSet<&'a Key>) -> Self {
+        let folder_at = |name| view.get::<DirEntry>(name).filter(|it| it.kind == Kind::Dir);
+        Self(names.iter().filter_map(|&name| Some((folder_at(name)?.inode, name))).collect())
     }
 
-    /// Gives `None` below a folder that the snapshot lacks.
-    fn path_of(&self, what: &Contested) -> Option<FsPath> {
-        let mut way = vec![match what {
-            Contested::Row(key) => key,
-            Contested::Inode(inode) => *self.0.get(inode)?,
-        }];
+    /// Gives `None` below a folder that the view lacks.
+    fn path_of(&self, name: &Key) -> Option<FsPath> {
+        let mut way = vec![name];
         while let Some(folder) = DirEntry::folder(way.last()?).filter(|&folder| folder != InodeId::ROOT) {
             way.push(self.0.get(&folder)?);
         }
         String::from_iter(way.into_iter().rev().flat_map(|key| ["/", DirEntry::name(key)])).parse().ok()
     }
+}
+
+/// What has that path, or else the first thing on the way that is no folder, such as a symbolic link.
+fn reached(view: ReadView<'_>, path: &FsPath) -> Option<DirEntry> {
+    let mut entry = DirEntry { inode: InodeId::ROOT, kind: Kind::Dir };
+    for name in path.names() {
+        if entry.kind == Kind::Dir {
+            entry = view.get(&DirEntry::key(entry.inode, name))?;
+        }
+    }
+    Some(entry)
 }
 
 /// A task's commit stats a marker of its job's, so that it fails once the scheduler has taken that away.

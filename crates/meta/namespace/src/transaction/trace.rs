@@ -212,7 +212,7 @@ impl Trace {
             Op::ListFolderQuotas | Op::ListSchedules | Op::ListSnapshots | Op::Label(_) | Op::DescribeRows => {
                 Access::new(Action::Inspect)
             }
-            Op::UseSnapshotIsolation | Op::ListClashes => Access::new(Action::Inspect),
+            Op::UseSnapshotIsolation | Op::ListClashes | Op::ListChanges { .. } => Access::new(Action::Inspect),
             Op::Confine { .. } | Op::Umask(_) | Op::UseSizes(_) => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::ImplyFolders { path } | Op::KeepRemoved { folder: path } => {
                 on(Action::Mkdir, path)

@@ -215,6 +215,7 @@ pub fn parse(text: &str) -> Vec<Action> {
         "folder-quotas" => Op::ListFolderQuotas,
         "isolate" => Op::UseSnapshotIsolation,
         "clashes" => Op::ListClashes,
+        "changes" => Op::ListChanges { count_max: number(1) as u32 },
         "du" => Op::Totals { path: path(1) },
         other => panic!("no operation is called {other}"),
     };

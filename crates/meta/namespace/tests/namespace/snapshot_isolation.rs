@@ -59,6 +59,33 @@ fn a_clash_has_the_path_that_the_other_knows_though_we_have_renamed_its_folder()
 }
 
 #[test]
+fn what_is_now_at_a_path_that_we_wrote_is_a_clash_though_our_file_lives_on_unchanged() {
+    for theirs in [
+        "mv /d/f /d/f.bak; put /d/f b",
+        "mv /d /old; mkdir /d; put /d/f b",
+        "mv /d /old",
+        "mv /d /old; mkdir /new; put /new/f b; ln-s new /d",
+    ] {
+        check(&format!(
+            "now mkdir /d; put /d/f old \n a isolate; write /d/f 0 a \n now {theirs} \n a clashes => /d/f \n a commit => conflict"
+        ));
+    }
+    check("now mkdir /d \n a isolate; create /d/f \n now mv /d /old; mkdir /d; create /d/f \n a clashes => /d/f");
+    check("now mkdir /d \n a isolate; mv /d /e; create /e/f \n now mkdir /e; create /e/f \n a clashes => /e /e/f");
+}
+
+#[test]
+fn the_changes_are_the_names_and_the_bytes_written() {
+    check(
+        "
+        now mkdir /d; put /d/edited 1; put /d/read 1; put /d/closed 1; put /d/gone 1
+        a isolate; cat /d/read; chmod /d/closed 600; append /d/edited 2; unlink /d/gone; mkdir /n; create /n/f
+        a changes 9 => /d/edited /d/gone /n /n/f
+    ",
+    );
+}
+
+#[test]
 fn the_way_to_a_change_is_validated_though_a_read_went_there_first() {
     for theirs in ["rm-r /d/e", "mv /d /moved", "chmod /d/e 700"] {
         check(&format!(
@@ -90,7 +117,7 @@ fn new_folders_merge_unless_their_modes_differ() {
         now ls /x => a b
         same clashes => /x/a
         same commit => conflict
-        private clashes =>
+        private clashes => /x
         private commit => conflict
     ",
     );
