@@ -115,3 +115,29 @@ So with `mount_at` the worker serves the mount, and the command's own process bi
 | writes 1 GB of zeros | 6.2, 6.9 | 6.2, 6.5 |
 
 So small files cost about as before, since the overlay started `pactfs` several times for each. What is lost: rules no longer share a worker's cache of a reference, as they did through `data`.
+
+## When a rule may run again
+
+0.8.0 asked which of the transaction's *reads* had gone stale, and called some of those clashes. But a second run goes by paths, and not by the inodes that the first one reached.
+So [an edit that kept a backup](bugs/snakemake-overwrites-an-edit-that-kept-a-backup.md) was overwritten. Now each path that the task wrote is walked in its snapshot and in the newest rows, and must lead to the same version.
+Only two new folders that merge are excused.
+
+The section above holds that a rival who commits just after the check loses nothing. On a disk its write would be the later one and would stay, so that is a loss too. The difficulty is that a lost commit ends the transaction, and with it our bytes.
+
+| | |
+|---|---|
+| Fail at every such loss | Not built. Rules that append the same line end at the same moment, so they would fail now and then |
+| Keep the transaction open after it has lost | Not built. It changes the protocol of commits, for one kind of task |
+| Run again if the rival is one of the user's own tasks | Not built. A conflict names only one rival, and two rules with different bytes would both succeed |
+| **Take digests of the small files before the commit** | Kept. What was not remembered counts as different |
+
+## Inputs that change
+
+| | |
+|---|---|
+| Validate the inputs at the commit, by cloning each and removing the clone | Not built. It would be atomic, but the clones' extents count towards the 24 MiB of a rule with many inputs |
+| Give the outputs an older time | Not built. A `temp()` output is gone before the next run looks, and what was made from it stays new |
+| Compare times | Not built. Each rule that hard-links an input touches it, so such rules would keep running each other again |
+| **Compare versions after the commit, and run the rule again** | Kept. That is what the next run would do after a change a moment later |
+
+What the rule has changed itself is left out, by a look before and after it within its transaction.

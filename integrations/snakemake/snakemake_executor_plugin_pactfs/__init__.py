@@ -6,7 +6,8 @@ The job runs on a mount of that transaction, under snapshot isolation. So what i
 |---|---|---|
 | `executor.py` | the submitting machine | turning a Snakemake job into a pactfs job, and its end into Snakemake's terms |
 | `cluster.py` | the submitting machine | the `pactfs` commands, and finding the mount |
-| `task.py` | a worker | running the job, and packing its logs if it fails |
+| `logs.py` | the submitting machine | storing a failed job's logs |
+| `task.py` | a worker | running the job, and then leaving its receipt or packing its logs |
 """
 
 from snakemake_interface_executor_plugins.settings import CommonSettings

@@ -1,5 +1,6 @@
 """The cluster as the submitting machine reaches it: through the `pactfs` program, and through a mount."""
 
+import contextlib
 import json
 import os
 import re
@@ -51,8 +52,13 @@ class Cluster:
         return subprocess.Popen([*self.command, "--json", *arguments], stdin=subprocess.DEVNULL, text=True, **options)
 
     def ask(self, *arguments: str) -> Any:
-        process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        report, complaint = process.communicate()
+        """It outlasts Ctrl-C, so that a submission cannot reach the scheduler after the cancel that is meant for it."""
+        process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, process_group=0)
+        try:
+            report, complaint = process.communicate()
+        except KeyboardInterrupt:
+            process.wait()
+            raise
         if process.returncode != 0:
             raise WorkflowError(complaint.strip())
         return json.loads(report)
@@ -71,7 +77,19 @@ class Cluster:
 
     def cancel(self, name: str) -> None:
         """It is no error if there is no such job, or it has ended."""
-        self.start("job", "cancel", name, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).wait()
+        self.start("job", "cancel", name, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, process_group=0).wait()
+
+    def stop(self, name: str) -> Any:
+        """Cancels the job, and gives its status. Unless its state is `unknown`, it can no longer commit."""
+        self.cancel(name)
+        try:
+            status = self.ask("job", "status", name)
+        except WorkflowError as error:
+            with contextlib.suppress(WorkflowError):
+                if all(job["name"] != name for job in self.ask("job", "list")):
+                    return {"state": "missing", "error": str(error)}
+            return {"state": "unknown", "error": str(error)}
+        return {"state": "unknown", "error": "It could not be cancelled."} if status["state"] in ("queued", "running") else status
 
     def last_attempt(self, name: str) -> Any:
         """Nothing, if it has none or the cluster cannot say."""

@@ -1,7 +1,8 @@
 """What a worker runs: the Snakemake job, on a mount of the attempt's transaction.
 
 The job's description comes on stdin. If the job fails so does the attempt, and nothing commits. Its logs then travel as an
-archive among the attempt's own, for the executor to unpack. This file is run by its path, and imports only the standard library.
+archive among the attempt's own, for the executor to unpack. A job that succeeds commits a receipt with its
+outputs. This file is run by its path, and imports only the standard library.
 """
 
 import contextlib
@@ -21,6 +22,8 @@ ACL = "system.posix_acl_access"
 ARCHIVE = "logs.tar.gz."
 # A worker keeps files of up to this size whole, and four of them.
 PIECE_BYTES = 16 << 20
+# This variable differs for each submission.
+SUBMISSION = "SNAKEMAKE_PACTFS_SUBMISSION"
 
 
 def main() -> None:
@@ -29,9 +32,27 @@ def main() -> None:
     for log in filter(os.path.isfile, job["logs"]):
         os.remove(log)
     older = {(path, version_of(path)) for log in job["logs"] for path in tree_of(Path(log))}
+    before = versions_of(job["inputs"], ["pactfs"])
     if not run(job["command"], job["environment"], job["logs"]):
         pack(job["logs"], older)
         sys.exit(1)
+    # What the rule has changed itself is guarded by the check for clashes.
+    read = dict(before.items() & versions_of(list(before), ["pactfs"]).items())
+    with open(job["receipt"], "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as receipt:
+        json.dump({"submission": os.environ[SUBMISSION], "read": read}, receipt)
+
+
+def versions_of(paths: list[str], program: list[str]) -> dict[str, str]:
+    """Of those paths in pactfs that exist. Unlike a time, a version changes with the bytes and with nothing else."""
+    if not paths:
+        return {}
+    requests = "".join(json.dumps({"id": path, "op": "stat", "path": path}) + "\n" for path in paths)
+    answered = subprocess.run([*program, "batch"], input=requests, stdout=subprocess.PIPE, text=True, check=True)
+    replies = [json.loads(line) for line in answered.stdout.split("\n") if line]
+    for reply in replies:
+        if not reply["ok"] and reply["error"] not in ("not_found", "not_a_directory", "denied"):
+            raise OSError(reply["message"])
+    return {reply["id"]: reply["version"] for reply in replies if reply["ok"]}
 
 
 def pack(logs: list[str], older: set[tuple[Path, object]]) -> None:
