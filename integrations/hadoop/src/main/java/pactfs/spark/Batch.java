@@ -87,24 +87,37 @@ final class Batch implements AutoCloseable {
   private final BufferedReader output;
 
   Batch(Configuration settings) {
-    List<String> command = new ArrayList<>(List.of(settings.get("pactfs.program", "pactfs"), "batch"));
-    if (settings.get("pactfs.cluster") != null) {
-      command.addAll(List.of("--cluster", settings.get("pactfs.cluster")));
-    }
-    try {
-      process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    } catch (IOException error) {
-      throw new UncheckedIOException("the driver needs `pactfs` on its PATH, or spark.hadoop.pactfs.program", error);
-    }
+    process = new Program(settings).start(List.of("batch"));
     input = process.outputWriter(StandardCharsets.UTF_8);
     output = process.inputReader(StandardCharsets.UTF_8);
   }
 
   /** Commits all of the requests or none. If it throws anything but {@link UnknownOutcome}, it is none. */
   void transact(List<Request> requests) {
+    retrying(() -> runAll(requests));
+  }
+
+  /** Removes all that the folder holds at one moment, as {@link #transact} would. */
+  void empty(String folder) {
+    retrying(() -> {
+      JsonNode failure = run(List.of(Request.mkdirs(folder)));
+      send(Map.of("op", "list", "path", folder, "txn", LABEL));
+      JsonNode listed = receive();
+      List<Request> removals = new ArrayList<>();
+      listed.path("names").forEach(name -> removals.add(Request.removeIfPresent(folder + "/" + name.asText())));
+      return failure != null ? failure : listed.path("ok").asBoolean() ? runAll(removals) : listed;
+    });
+  }
+
+  /** What a transaction does before its commit. It returns the first reply that failed, or null. */
+  private interface Work {
+    JsonNode run() throws IOException;
+  }
+
+  private void retrying(Work work) {
     try {
       for (int tries = 1; ; tries++) {
-        JsonNode failure = attempt(requests);
+        JsonNode failure = attempt(work);
         if (failure == null) {
           return;
         }
@@ -138,19 +151,24 @@ final class Batch implements AutoCloseable {
   }
 
   /** Returns null if it committed, and otherwise the first reply that failed. */
-  private JsonNode attempt(List<Request> requests) throws IOException {
+  private JsonNode attempt(Work work) throws IOException {
     send(Map.of("op", "begin", "txn", LABEL));
     JsonNode begun = receive();
-    JsonNode failure = begun.path("ok").asBoolean() ? null : begun;
-    for (int done = 0; failure == null && done < requests.size(); done += REQUESTS_UNANSWERED_MAX) {
-      failure = run(requests.subList(done, Math.min(done + REQUESTS_UNANSWERED_MAX, requests.size())));
-    }
+    JsonNode failure = begun.path("ok").asBoolean() ? work.run() : begun;
     if (failure != null) {
       run(List.of(Request.of("abort")));
       return failure;
     }
     // Only now that every reply is in: a commit sent earlier would commit the requests that had succeeded.
     return commit(begun.path("txid").asText());
+  }
+
+  private JsonNode runAll(List<Request> requests) throws IOException {
+    JsonNode failure = null;
+    for (int done = 0; failure == null && done < requests.size(); done += REQUESTS_UNANSWERED_MAX) {
+      failure = run(requests.subList(done, Math.min(done + REQUESTS_UNANSWERED_MAX, requests.size())));
+    }
+    return failure;
   }
 
   private JsonNode commit(String txid) {

@@ -1,17 +1,22 @@
 package pactfs.spark;
 
 import java.net.URI;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogUtils;
+import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
-import org.apache.spark.sql.execution.command.RepairTableCommand;
+import org.apache.spark.sql.execution.command.DDLUtils;
+import org.apache.spark.sql.execution.command.RunnableCommand;
 import org.apache.spark.sql.execution.command.SaveAsV1TableCommand;
+import org.apache.spark.sql.execution.command.TruncateTableCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.internal.SQLConf;
@@ -26,25 +31,47 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class CatalogRules {
   private static final String SETTING = "spark.sql.hive.manageFilesourcePartitions=false";
+  /** Spark's commands that are known to be right on a table whose partitions the catalog lacks. */
+  private static final Pattern ALLOWED = Pattern.compile("(Show\\w*|Describe\\w*|RefreshTable|Analyze(Table|Column)|Create(View|TableLike)"
+      + "|DropTable|AlterTable(SetProperties|UnsetProperties|SerDeProperties|AddColumns|ChangeColumn\\w*|SetLocation|Rename))Command");
 
   private CatalogRules() {}
 
   static void check(LogicalPlan plan) {
     if (plan instanceof LogicalRelation read && read.catalogTable().isDefined()) {
       checkPartitions(read.catalogTable().get());
+      Releases.checkIsOnlyRead(() -> isMounted(read.catalogTable().get()));
+    } else if (plan instanceof HiveTableRelation read) {
+      Releases.checkIsOnlyRead(() -> isMounted(read.tableMeta()));
     } else if (plan instanceof InsertIntoHadoopFsRelationCommand insert && MountedPath.of(insert.outputPath()).isPresent()) {
+      Releases.checkMayChange();
       insert.catalogTable().filter(CatalogRules::hasPartitionsInCatalog).foreach(table -> { throw refusalOf(table); });
       StaticPartition.checkIsNew(insert);
     } else if (plan instanceof CreateDataSourceTableAsSelectCommand create) {
       checkPartitions(create.table());
-    } else if (plan instanceof RepairTableCommand repair && isMountedTable(repair.tableName())) {
-      throw new IllegalArgumentException("this would make the catalog keep the partitions of " + repair.tableName() + ", which is in pactfs,"
-          + " so nothing is changed. Its folder is their only record: REFRESH TABLE reads that again");
+      checkReplacesNoTable(create.table(), create.mode());
     } else if (plan.nodeName().equals("SaveAsV1TableCommand")) {
       // By name, since older releases of Spark lack the class.
-      checkReplacesNoTable(plan);
+      SaveAsV1TableCommand save = (SaveAsV1TableCommand) plan;
+      checkReplacesNoTable(save.tableDesc(), save.mode());
+    } else if (plan instanceof TruncateTableCommand truncate) {
+      mountedTable(truncate.tableName()).ifPresent(table -> Releases.checkMayChange());
+      mountedTable(truncate.tableName()).filter(table -> !DDLUtils.isHiveTable(table)).ifPresent(CatalogRules::checkPartitions);
+    } else if (plan instanceof RunnableCommand && plan.getClass().getPackage() == RunnableCommand.class.getPackage()) {
+      checkIsAllowed(plan);
     }
     CollectionConverters.asJava(plan.children()).forEach(CatalogRules::check);
+  }
+
+  /** The commands of Spark's own package name their tables so. Hive's formats keep their partitions in the catalog in any case. */
+  private static void checkIsAllowed(LogicalPlan command) {
+    for (Object argument : CollectionConverters.asJava(command.productIterator().toList())) {
+      if (argument instanceof TableIdentifier name && !ALLOWED.matcher(command.nodeName()).matches()
+          && mountedTable(name).filter(DDLUtils::isDatasourceTable).isPresent()) {
+        throw new IllegalArgumentException(command.nodeName() + " is not allowed on " + name + ", which is in pactfs, so nothing is changed."
+            + " Its folder is the only record of its partitions: add, move or remove theirs with `pactfs`, and then run REFRESH TABLE");
+      }
+    }
   }
 
   private static void checkPartitions(CatalogTable table) {
@@ -64,23 +91,24 @@ final class CatalogRules {
   }
 
   /** Spark drops the old table before it writes the new one, which removes a managed table's files. */
-  private static void checkReplacesNoTable(LogicalPlan plan) {
-    SaveAsV1TableCommand save = (SaveAsV1TableCommand) plan;
-    TableIdentifier name = save.tableDesc().identifier();
-    if (save.mode() == SaveMode.Overwrite && isMountedTable(name)) {
+  private static void checkReplacesNoTable(CatalogTable table, SaveMode mode) {
+    TableIdentifier name = table.identifier();
+    if (mode == SaveMode.Overwrite && mountedTable(name).isPresent()) {
       throw new IllegalArgumentException("saveAsTable would drop " + name + " before the new rows have committed, so nothing is changed."
           + " Use insertInto with overwrite, which replaces them in one transaction, or save under another name");
     }
   }
 
-  private static boolean isMountedTable(TableIdentifier given) {
+  /** Empty for a view too. */
+  static Optional<CatalogTable> mountedTable(TableIdentifier given) {
     SessionCatalog catalog = SparkSession.active().sessionState().catalog();
-    TableIdentifier name = catalog.qualifyIdentifier(given);
-    return catalog.tableExists(name) && isMounted(catalog.externalCatalog().getTable(name.database().get(), name.table()));
+    return Optional.of(catalog.qualifyIdentifier(given)).filter(catalog::tableExists)
+        .map(name -> catalog.externalCatalog().getTable(name.database().get(), name.table()))
+        .filter(table -> table.storage().locationUri().isDefined() && isMounted(table));
   }
 
   /** A new table may have no folder yet, or a path that is relative to its database's. */
-  private static boolean isMounted(CatalogTable table) {
+  static boolean isMounted(CatalogTable table) {
     SessionCatalog catalog = SparkSession.active().sessionState().catalog();
     Option<URI> given = table.storage().locationUri();
     if (given.isDefined() && given.get().getPath() != null && given.get().getPath().startsWith("/")) {

@@ -1,6 +1,6 @@
 package pactfs.spark;
 
-import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
@@ -9,14 +9,20 @@ import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.ExternalCommandRunner;
 import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.SparkStrategy;
+import org.apache.spark.sql.execution.command.ExecutedCommandExec;
+import org.apache.spark.sql.execution.command.ExternalCommandExecutor;
+import org.apache.spark.sql.execution.command.RefreshTableCommand;
+import org.apache.spark.sql.execution.command.TruncateTableCommand;
+import scala.collection.immutable.Map$;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
-/** Brings {@link CatalogRules}, {@link Listings}, {@link SharedListings} and {@link ListedFiles} into each session. Spark finds it in the jar's list of services. */
+/** Brings our checks, listings and commands into each session. Spark finds it in the jar's list of services. */
 public final class Extensions implements SparkSessionExtensionsProvider {
   private static final SparkStrategy STRATEGY = new SparkStrategy() {
     @Override
@@ -25,21 +31,27 @@ public final class Extensions implements SparkSessionExtensionsProvider {
         CatalogRules.check(plan);
         Listings.settle(plan);
       }
-      return CollectionConverters.asScala(List.<SparkPlan>of()).toSeq();
+      Optional<SparkPlan> ours = runnerOf(plan).map(it -> new ExecutedCommandExec(new ExternalCommandExecutor(it, plan.nodeName(), Map$.MODULE$.empty())));
+      return CollectionConverters.asScala(ours.stream().toList()).toSeq();
     }
   };
 
   /** Spark applies such a rule to every physical plan, whether or not its execution is adaptive. */
-  private static final ColumnarRule CHECKED_SCANS = new ColumnarRule() {
+  private static final ColumnarRule CHECKED_PLANS = new ColumnarRule() {
     @Override
     public Rule<SparkPlan> preColumnarTransitions() {
       return rule(ListedFiles::checkedIn);
+    }
+
+    @Override
+    public Rule<SparkPlan> postColumnarTransitions() {
+      return rule(MountedWrite::aboveEachIn);
     }
   };
 
   @Override
   public BoxedUnit apply(SparkSessionExtensions extensions) {
-    extensions.injectColumnar(session -> CHECKED_SCANS);
+    extensions.injectColumnar(session -> CHECKED_PLANS);
     extensions.injectPlannerStrategy(session -> STRATEGY);
     extensions.injectHintResolutionRule(session -> rule((LogicalPlan plan) -> SharedListings.ofThisQuery().noteDataFrames(plan)));
     extensions.injectPostHocResolutionRule(session -> rule((LogicalPlan plan) -> SharedListings.ofThisQuery().shareIndexes(plan)));
@@ -51,6 +63,14 @@ public final class Extensions implements SparkSessionExtensionsProvider {
       return BoxedUnit.UNIT;
     });
     return BoxedUnit.UNIT;
+  }
+
+  /** What takes the place of one of Spark's commands. */
+  private static Optional<? extends ExternalCommandRunner> runnerOf(LogicalPlan plan) {
+    if (plan instanceof RefreshTableCommand refresh) {
+      return CatalogRules.mountedTable(refresh.tableIdent()).map(Refresh::new);
+    }
+    return plan instanceof TruncateTableCommand truncate ? Truncation.of(truncate) : Optional.empty();
   }
 
   private static <T extends TreeNode<?>> Rule<T> rule(UnaryOperator<T> change) {

@@ -11,19 +11,27 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
 import org.apache.commons.lang3.ClassUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileFormat;
+import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.FileScan;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
 import org.apache.spark.util.TaskCompletionListener;
 import scala.Function1;
 import scala.PartialFunction;
@@ -48,6 +56,10 @@ final class ListedFiles {
   /** For a physical plan, since the optimizer tells formats apart by their classes. */
   static SparkPlan checkedIn(SparkPlan plan) {
     return plan.transformUp(PartialFunction.<SparkPlan, SparkPlan>fromFunction(node -> {
+      if (node instanceof BatchScanExec batch && batch.scan() instanceof FileScan files && !Proxy.isProxyClass(files.getClass())
+          && Listings.isMounted(files.fileIndex())) {
+        return with(batch, files, proxyOf(files, new CheckedScan(files)));
+      }
       if (!(node instanceof FileSourceScanExec scan) || scan.relation().options().contains(MARK) || !Listings.isMounted(scan.relation().location())) {
         return node;
       }
@@ -57,8 +69,28 @@ final class ListedFiles {
       Map<String, String> marked = files.options().$plus(Tuple2.apply(MARK, "true"));
       HadoopFsRelation checked = files.copy(files.location(), files.partitionSchema(), files.dataSchema(), files.bucketSpec(),
           checking(files.fileFormat()), marked, files.sparkSession());
-      return scan.makeCopy(CollectionConverters.asJava(scan.productIterator().toList()).stream().map(it -> it == files ? checked : it).toArray());
+      return with(scan, files, checked);
     }));
+  }
+
+  private static SparkPlan with(SparkPlan scan, Object old, Object checked) {
+    return scan.makeCopy(CollectionConverters.asJava(scan.productIterator().toList()).stream().map(it -> it == old ? checked : it).toArray());
+  }
+
+  private static Object proxyOf(Object original, InvocationHandler handler) {
+    Class<?>[] traits = ClassUtils.getAllInterfaces(original.getClass()).toArray(Class<?>[]::new);
+    return Proxy.newProxyInstance(original.getClass().getClassLoader(), traits, handler);
+  }
+
+  private static Object pass(InvocationHandler handler, Object original, Method method, Object[] arguments) throws Throwable {
+    if (method.getName().equals("equals")) {
+      return arguments[0] != null && Proxy.isProxyClass(arguments[0].getClass()) && handler.equals(Proxy.getInvocationHandler(arguments[0]));
+    }
+    try {
+      return method.invoke(original, arguments);
+    } catch (InvocationTargetException error) {
+      throw error.getCause();
+    }
   }
 
   private static FileFormat checking(FileFormat format) {
@@ -66,8 +98,7 @@ final class ListedFiles {
     if (format instanceof ParquetFileFormat) {
       return format.getClass() == ParquetFileFormat.class ? new CheckedParquet() : format;
     }
-    Class<?>[] traits = ClassUtils.getAllInterfaces(format.getClass()).toArray(Class<?>[]::new);
-    return (FileFormat) Proxy.newProxyInstance(format.getClass().getClassLoader(), traits, new CheckedFormat(format));
+    return (FileFormat) proxyOf(format, new CheckedFormat(format));
   }
 
   private static final class CheckedParquet extends ParquetFileFormat {
@@ -82,28 +113,53 @@ final class ListedFiles {
     @Override
     @SuppressWarnings("unchecked")
     public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
-      if (method.getName().equals("equals")) {
-        return arguments[0] != null && Proxy.isProxyClass(arguments[0].getClass()) && equals(Proxy.getInvocationHandler(arguments[0]));
-      }
-      try {
-        Object result = method.invoke(format, arguments);
-        boolean isReader = method.getName().equals("buildReaderWithPartitionValues");
-        return isReader ? new CheckedReader((Function1<PartitionedFile, Iterator<InternalRow>>) result) : result;
-      } catch (InvocationTargetException error) {
-        throw error.getCause();
-      }
+      Object result = pass(this, format, method, arguments);
+      boolean isReader = method.getName().equals("buildReaderWithPartitionValues");
+      return isReader ? new CheckedReader((Function1<PartitionedFile, Iterator<InternalRow>>) result) : result;
     }
   }
 
-  /** It looks when the task ends, so that the file cannot be replaced between the look and the reading. */
+  /** For a source that is not on {@code spark.sql.sources.useV1SourceList}. Such a scan is its own batch. */
+  private record CheckedScan(FileScan scan) implements InvocationHandler {
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+      Object result = pass(this, scan, method, arguments);
+      return result instanceof PartitionReaderFactory readers ? new CheckedReaders(readers) : result == scan ? proxy : result;
+    }
+  }
+
+  private record CheckedReaders(PartitionReaderFactory readers) implements PartitionReaderFactory {
+    @Override
+    public PartitionReader<InternalRow> createReader(InputPartition part) {
+      List.of(((FilePartition) part).files()).forEach(ListedFiles::checkAtEndOfTask);
+      return readers.createReader(part);
+    }
+
+    @Override
+    public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition part) {
+      List.of(((FilePartition) part).files()).forEach(ListedFiles::checkAtEndOfTask);
+      return readers.createColumnarReader(part);
+    }
+
+    @Override
+    public boolean supportColumnarReads(InputPartition part) {
+      return readers.supportColumnarReads(part);
+    }
+  }
+
   private record CheckedReader(Function1<PartitionedFile, Iterator<InternalRow>> reader)
       implements Function1<PartitionedFile, Iterator<InternalRow>>, Serializable {
     @Override
     public Iterator<InternalRow> apply(PartitionedFile file) {
-      if ("file".equals(file.pathUri().getScheme())) {
-        TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> checkIsAsListed(file));
-      }
+      checkAtEndOfTask(file);
       return reader.apply(file);
+    }
+  }
+
+  /** So that the file cannot be replaced between the look and the reading. */
+  private static void checkAtEndOfTask(PartitionedFile file) {
+    if ("file".equals(file.pathUri().getScheme())) {
+      TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> checkIsAsListed(file));
     }
   }
 

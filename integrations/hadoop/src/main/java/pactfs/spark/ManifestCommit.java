@@ -6,10 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,10 +26,14 @@ import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.spark.internal.io.FileCommitProtocol;
 import org.apache.spark.internal.io.FileNameSpec;
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.types.StructType;
 import pactfs.spark.Batch.Request;
+import pactfs.spark.Inheritance.Model;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 
 /**
  * A manifest committer, whose job commit is one transaction.
@@ -56,6 +61,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
   // Only the driver has these.
   private final transient boolean isNew;
   private final transient Optional<StaticPartition> partition;
+  private final transient Optional<StructType> partitionColumns;
   /** Whether the job runs only because its partition is missing, and so must fail if another makes that. */
   private final transient boolean claimsPartition;
 
@@ -65,7 +71,10 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   /** {@code given} is the output as Spark names it. */
   ManifestCommit(String jobId, String given, MountedPath output, boolean overwritesPartitions) {
-    partition = StaticPartition.beingOverwritten(given);
+    Releases.checkMayChange();
+    Optional<InsertIntoHadoopFsRelationCommand> insert = StaticPartition.runningInsert(given);
+    partition = insert.flatMap(StaticPartition::overwrittenBy);
+    partitionColumns = insert.flatMap(it -> OptionConverters.toJava(it.catalogTable())).map(table -> table.partitionSchema());
     this.jobId = jobId;
     this.output = output;
     this.overwritesPartitions = overwritesPartitions;
@@ -89,7 +98,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public void setupJob(JobContext job) {
-    createStaging(Umask.of(job).isPresent());
+    createStaging();
     // The commit will need the program and a key to the mounted cluster. It is better to hear of their lack now.
     try (Batch batch = new Batch(job.getConfiguration())) {
       batch.transact(List.of(Request.stat(staging.inPactfs())));
@@ -109,6 +118,9 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   @Override
   public String newTaskTempFile(TaskAttemptContext attempt, Option<String> partition, FileNameSpec name) {
+    if (partition.isDefined() && Stream.of(partition.get().split("/")).anyMatch(it -> it.startsWith(".") || it.endsWith("._COPYING_"))) {
+      throw new IllegalArgumentException("readers would take the partition " + partition.get() + " for hidden, so nothing is written");
+    }
     MountedPath folder = partition.isDefined() ? output.resolve(partition.get()) : output;
     return stage(attempt, folder, name);
   }
@@ -153,11 +165,19 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     CollectionConverters.asJava(messages).forEach(message -> moves.addAll(List.of((Move[]) message.obj())));
     Set<String> folders = new TreeSet<>();
     moves.forEach(move -> folders.add(move.folder()));
-    if (overwritesPartitions) {
-      overwritten.addAll(folders);
-    } else {
-      partition.ifPresent(named -> overwritten.add(output.resolve(named.folder()).inPactfs()));
-    }
+    Stream<String> replaced = overwritesPartitions
+        ? folders.stream().map(folder -> folder.substring(output.inPactfs().length() + 1))
+        : partition.map(StaticPartition::folder).stream();
+    PartitionFolders existing = new PartitionFolders(output, partitionColumns);
+    replaced.forEach(below -> {
+      for (String found : existing.of(below)) {
+        if (claimsPartition) {
+          throw StaticPartition.exists(below);
+        }
+        overwritten.add(output.nameOnSameMount(new Path("file", null, output.resolve(found).local().toString()), overwritten).inPactfs());
+      }
+      overwritten.add(output.resolve(below).inPactfs());
+    });
 
     List<Request> requests = new ArrayList<>();
     Optional<String> model = Umask.of(job).map(umask -> umask.makeFolder(staging.resolve("model")));
@@ -183,6 +203,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     requests.add(Request.removeIfPresent(staging.inPactfs()));
     try (MountRefresh refresh = new MountRefresh(staging); Batch batch = new Batch(job.getConfiguration())) {
       batch.transact(requests);
+      MountedWrite.noteCommit();
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
     }
@@ -206,32 +227,48 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
    */
   private List<String> restage(JobContext job, List<Move> moves, Map<String, String> places) {
     try (Batch batch = new Batch(job.getConfiguration())) {
-      Map<String, String> models = Inheritance.unlike(staging, places.values(), overwritten, batch);
-      Map<String, String> twins = new TreeMap<>();
+      Acls acls = new Acls(new Program(job.getConfiguration()));
+      Map<String, Model> models = Inheritance.unlike(staging, places.values(), overwritten, batch, acls);
+      Map<Model, String> twins = new HashMap<>();
       List<Request> pairs = new ArrayList<>();
-      for (String model : new TreeSet<>(models.values())) {
+      for (Model model : new HashSet<>(models.values())) {
         // It is made there and moved out in one transaction, so nobody sees it there.
-        String made = (model.equals("/") ? "" : model) + "/.spark-staging-" + UUID.randomUUID();
+        String made = (model.folder().equals("/") ? "" : model.folder()) + "/.spark-staging-" + UUID.randomUUID();
         twins.put(model, staging.resolve("like-" + twins.size()).inPactfs());
         pairs.addAll(List.of(Request.mkdir(made), Request.rename(made, twins.get(model))));
       }
       List<String> sources = new ArrayList<>();
+      Map<String, List<String>> byDefaultAcl = new HashMap<>();
       for (Move move : moves) {
-        String model = models.get(places.get(move.folder()));
+        Model model = models.get(places.get(move.folder()));
         String source = model == null ? move.staged() : twins.get(model) + "/" + sources.size();
         if (model != null) {
           // The original goes at once, or a quota would count both.
           pairs.addAll(List.of(Request.copy(move.staged(), source), Request.remove(move.staged())));
+          model.otherDefaultAcl().ifPresent(acl -> byDefaultAcl.computeIfAbsent(acl, it -> new ArrayList<>()).add(source));
         }
         sources.add(source);
       }
       for (int done = 0; done < pairs.size(); done += 2 * PAIRS_AT_ONCE) {
         batch.transact(pairs.subList(done, Math.min(done + 2 * PAIRS_AT_ONCE, pairs.size())));
       }
+      // A copy keeps its original's ACL, or at least its mode.
+      byDefaultAcl.values().forEach(files -> acls.copy(newFileBeside(files.get(0), job), files));
       return sources;
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("pactfs changed nothing, since contact was lost before the commit", error.getCause());
     }
+  }
+
+  private String newFileBeside(String file, JobContext job) {
+    MountedPath made = new MountedPath(output.mount(), output.top(), file + ".model");
+    try {
+      Files.createFile(made.local());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    Umask.of(job).ifPresent(umask -> umask.applyTo(made));
+    return made.inPactfs();
   }
 
   /** Where a folder's files go: through its links, unless the commit removes those. */
@@ -253,13 +290,11 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
 
   /**
    * If the output's folder stays, this is made in there and moved out, so that its files inherit that group and copies.
-   * That folder no longer guards them then, so this one is private unless everybody may read the output.
+   * That folder no longer guards them then, nor does a partition's, so this one is private.
    */
-  private void createStaging(boolean hasUmask) {
+  private void createStaging() {
     try {
-      Set<PosixFilePermission> open = PosixFilePermissions.fromString("------r-x");
-      boolean isOpen = !hasUmask && (!output.exists() || Files.getPosixFilePermissions(output.local()).containsAll(open));
-      var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(isOpen ? "rwxrwxrwx" : "rwx------"));
+      var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
       if (!isNew && !overwritten.contains(output.inPactfs())) {
         try {
           Files.move(Files.createDirectory(output.local().resolve(staging.local().getFileName()), mode), staging.local());

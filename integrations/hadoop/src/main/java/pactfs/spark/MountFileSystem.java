@@ -1,10 +1,12 @@
 package pactfs.spark;
 
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.attribute.FileTime;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength;
@@ -23,6 +26,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -115,6 +119,24 @@ public final class MountFileSystem extends LocalFileSystem {
     boolean isMounted(Path path) {
       return mounts.stream().map(MountedPath::mount).anyMatch(pathToFile(path).toPath()::startsWith)
           || MountedPath.of(makeQualified(path)).isPresent();
+    }
+
+    /** Hadoop's removes a tree file by file, as for {@code DROP TABLE}. So it is hidden first, and nobody reads a part of it. */
+    @Override
+    public boolean delete(Path path, boolean recursive) throws IOException {
+      if (!isMounted(path)) {
+        return super.delete(path, recursive);
+      }
+      Releases.checkMayChange();
+      File tree = pathToFile(path);
+      File hidden = new File(tree.getParentFile(), ".spark-staging-" + UUID.randomUUID());
+      if (!recursive || !Files.isDirectory(tree.toPath(), LinkOption.NOFOLLOW_LINKS) || !tree.renameTo(hidden)) {
+        return super.delete(path, recursive);
+      }
+      if (!FileUtil.fullyDelete(hidden)) {
+        throw new IOException("not all of " + path + " could be removed; the rest is in " + hidden);
+      }
+      return true;
     }
 
     /** Hadoop's takes an outage for an answer. */

@@ -19,18 +19,25 @@ import scala.jdk.javaapi.OptionConverters;
  * only if it exists as the job starts, though another job may make it before this one commits.
  */
 record StaticPartition(String folder, boolean mustBeNew) {
-  /** That of the insert which this thread is running. Of several into one table, nothing says which that is. */
-  static Optional<StaticPartition> beingOverwritten(String output) {
-    List<InsertIntoHadoopFsRelationCommand> inserts = runningInserts(output);
-    return inserts.stream().findFirst()
-        .filter(insert -> inserts.size() == 1 && insert.mode() == SaveMode.Overwrite && insert.staticPartitions().nonEmpty())
-        .map(insert -> new StaticPartition(folderOf(insert), insert.ifPartitionNotExists()));
+  static Optional<StaticPartition> overwrittenBy(InsertIntoHadoopFsRelationCommand insert) {
+    return Optional.of(insert).filter(it -> it.mode() == SaveMode.Overwrite && it.staticPartitions().nonEmpty())
+        .map(it -> new StaticPartition(folderOf(it), it.ifPartitionNotExists()));
+  }
+
+  /** A session that lacks {@link Extensions} has no {@link MountedWrite}, so its statement is looked up. */
+  static Optional<InsertIntoHadoopFsRelationCommand> runningInsert(String output) {
+    return MountedWrite.runningInsert().or(() -> Optional.of(runningInserts(output)).filter(all -> all.size() == 1).map(all -> all.get(0)))
+        .filter(insert -> insert.outputPath().toString().equals(output));
+  }
+
+  static IllegalArgumentException exists(String folder) {
+    return new IllegalArgumentException("the partition " + folder + " exists, so nothing is changed");
   }
 
   /** Spark asks only the catalog whether a partition exists, so {@code IF NOT EXISTS} would overwrite one that only the folder has. */
   static void checkIsNew(InsertIntoHadoopFsRelationCommand insert) {
     if (insert.ifPartitionNotExists() && MountedPath.of(insert.outputPath()).get().resolve(folderOf(insert)).exists()) {
-      throw new IllegalArgumentException("the partition " + folderOf(insert) + " exists, so nothing is changed");
+      throw exists(folderOf(insert));
     }
   }
 
