@@ -1,11 +1,13 @@
-# A text appender cannot seek in a transaction (open)
+# A text appender could not seek in a transaction
 
-**Showed.** `txn.open(path, "a").seek(0, os.SEEK_END)` raises `UnsupportedOperation`, though the guide says that such a seek reads the size. Outside a transaction it works.
+**Showed.** `txn.open(path, "a").seek(0, os.SEEK_END)` raised `UnsupportedOperation`, though the guide says that such a seek reads the size.
 
-**Cause.** By reading, Python's text layer asks once, as it is made, whether its file can seek. An appender says no, so as not to read the size.
+**Cause.** Python's text layer asks once, as it is made, whether its file can seek. An appender said no, so as not to read the size.
 
-**Fix.** None has been tried. [That for binary files](unbuffered-appender-finds-the-end-at-zero.md) does not reach it.
+**Fix.** It says yes, and gives that layer's first `tell` a position without reading the size. Only a later `seek` or `tell` reads it.
 
-**Test.** `test_a_text_appender_seeks_to_the_end_in_a_transaction`, in `test_open_bugs.py`, is expected to fail.
+**Cost.** None.
 
-**Found by** an independent test of the fixes to Python.
+**Test.** `test_a_text_appender_seeks_and_tells_in_a_transaction`, which failed before.
+
+**Found by.** An independent test of the fixes to Python.

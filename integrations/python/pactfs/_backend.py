@@ -234,6 +234,9 @@ class Backend(AbstractFileSystem):
     def _version_of(self, path: str) -> str:
         return self._files._version(path)
 
+    def _at_one_moment(self) -> Backend:
+        return BoundFileSystem(self._files._consistent())
+
     def get_mapper(
         self, root: str = "", check: bool = False, create: bool = False, missing_exceptions: Any = None
     ) -> Mapper:
@@ -293,9 +296,17 @@ class Backend(AbstractFileSystem):
         target = self._strip_protocol(path2)
         files = self._files_to_change._to_change()
         if info["type"] == "file" and self.isfile(target):
-            files.copy_over(source, target)
+            files.copy_over(source, target, self._leads_into_closed_folder(target))
         else:
             files.copy(source, target, info["type"] != "file", self._parent(target))
+
+    def _leads_into_closed_folder(self, path: str) -> bool:
+        """A copy replaces a link, and so is not guarded by the folders that guard what that led to."""
+        if not self._is_link(path):
+            return False
+        file, link = PurePosixPath(self._files._real_path(path)), PurePosixPath(self._place(path, False))
+        guards = set(file.parents) - set(link.parents)
+        return not all(self._files._native.is_open_to_all(str(folder)) for folder in guards)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """One name moves to another atomically, whatever it holds. Globs, lists and merged folders move name by name.
@@ -473,11 +484,7 @@ class Backend(AbstractFileSystem):
         else:
             files = self._files_to_change
             _layers.check_will_be_closed(path)
-        file = files._open(self._strip_protocol(path), mode, True, layers)
-        # Libraries take their files this way, and may drop one that the program never sees, and so cannot close.
-        if "b" in mode and file.writable() and not files._in_transaction:
-            _io.raw_of(file).owe_to_process()
-        return file
+        return files._open(self._strip_protocol(path), mode, True, layers)
 
     def _is_one(self, path: Any) -> bool:
         """Whether it is a name rather than a list or a pattern."""

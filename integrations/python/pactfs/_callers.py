@@ -34,6 +34,10 @@ def call_of(function: Callable[..., Any]) -> FrameType | None:
     return next((frame for frame in frames() if frame.f_code is function.__code__), None)
 
 
+def is_within(*packages: str) -> bool:
+    return any(str(frame.f_globals.get("__name__")).partition(".")[0] in packages for frame in frames())
+
+
 def in_finalizer() -> bool:
     """pyarrow's `ParquetWriter`, for one, completes and closes its file when it is dropped halfway."""
     is_only_closing = True

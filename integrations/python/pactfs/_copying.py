@@ -112,21 +112,27 @@ def check_removable(paths: Any) -> None:
 
 
 def make_draft(draft: str, target: str) -> None:
-    """An empty local file that is to replace `target`, and lets in the same users."""
+    """An empty local file that is to replace `target`, and lets in no other users."""
     if not os.path.exists(target):
         return open(draft, "xb").close()
     # A rename would replace a file that the user may not write.
     open(target, "ab").close()
     os.close(os.open(draft, os.O_CREAT | os.O_EXCL, 0o600))
     old, acl = os.stat(target), _acl_of(target)
+    mode = old.st_mode & 0o7777
     # Only its members may give a file a group, so that is left alone if it decides nothing.
-    if acl or old.st_mode >> 3 & 0o7 != old.st_mode & 0o7:
-        os.chown(draft, -1, old.st_gid)
+    if acl or mode >> 3 & 0o7 != mode & 0o7:
+        try:
+            os.chown(draft, -1, old.st_gid)
+        except PermissionError:
+            # The middle digit would mean other people.
+            everybodys = 0 if acl else mode >> 3 & mode & 0o7
+            mode, acl = mode & 0o700 | everybodys * 0o11, None
     if acl:
         os.setxattr(draft, _ACL, acl)
     elif _acl_of(draft):
         os.removexattr(draft, _ACL)
-    os.chmod(draft, old.st_mode & 0o7777)
+    os.chmod(draft, mode)
 
 
 def _acl_of(path: str) -> bytes | None:

@@ -196,6 +196,8 @@ class Files:
             raise
         if raw.writable():
             self._opened_for_writing(file)
+            if not self._in_transaction:
+                raw.owe_to_process()
         return file
 
     def _open_blind(self, path: str, letter: str, parents: bool) -> _io.Blind:

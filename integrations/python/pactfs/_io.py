@@ -8,8 +8,8 @@ Python states. A file is discarded if an exception leaves its block, if it is cl
 opened it handles a newer exception, if a finalizer closes it, or if it is never closed. Any other `close` saves it,
 unless one of `_writers` still owes the file its end.
 
-No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, a
-binary file of fsspec's, which a library may hold, fails the process's next change or its exit (`_losses`).
+No exception tells the program of the last two. So the file's transaction refuses to commit. Outside one, the
+process's next change fails, or else its exit (`_losses`).
 """
 
 from __future__ import annotations
@@ -89,6 +89,7 @@ class Raw(io.RawIOBase):
         self.allow_failure_here()
         self._finalizer_allowed = self._unsaved and _callers.in_finalizer()
         self._opener = _callers.Opener() if self._unsaved else None
+        self._is_arrows = self._unsaved and _callers.is_within("pyarrow", "pandas")
 
     def size(self) -> int:
         raise NotImplementedError
@@ -135,7 +136,7 @@ class Raw(io.RawIOBase):
         if self._is_closed_by_finalizer() or (self._collected and not self.closed):
             # pyarrow drops a blank file as it raises about a schema or an option. But the collector ends a cycle's
             # layers in any order, so one above may still hold bytes, unless nothing refers to our buffer any more.
-            is_blank = self._was_let_go and not self._was_written
+            is_blank = self._is_arrows and self._was_let_go and not self._was_written
             self._dealloc_warn(self)
             self._may_be_dropped |= is_blank
             return self._end(None)
@@ -597,7 +598,8 @@ class _Writer(_Layer):
     """No subclass of `io.BufferedWriter`: pandas 2 takes one of those for a local file, and writes to its name."""
 
     raw: Blind
-    under_our_text = False
+    # A text layer asks for the position as it is made. Ours needs no true one, which would cost a read of the size.
+    is_getting_our_text = False
     write, _plain_write = _writers.write, io.BufferedIOBase.write
 
     def __init__(self, raw: Raw, buffer_bytes: int) -> None:
@@ -614,14 +616,15 @@ class _Writer(_Layer):
         return self._inner.seek(offset, whence)
 
     def tell(self) -> int:
-        self.raw.find_end()
+        if not self.is_getting_our_text:
+            self.raw.find_end()
         return self._inner.tell()
 
     def seekable(self) -> bool:
         """Another's text layer asks this as it is made, and its encoding may have a byte order mark."""
-        if not self.under_our_text:
+        if not self.is_getting_our_text:
             self.raw.find_end()
-        return self.raw.seekable()
+        return True
 
     def _drain(self) -> None:
         self._inner.flush()
@@ -666,9 +669,12 @@ def buffered(raw: Raw, buffering: int) -> IO[bytes]:
 
 def text(file: IO[bytes], encoding: str | None, errors: str | None, newline: str | None) -> IO[str]:
     if isinstance(file, _Writer):
-        file.under_our_text = True
+        file.is_getting_our_text = True
         # The position decides whether a byte order mark is written.
         if encoding and "".encode(encoding):
             file.raw.find_end()
     # Text that this layer held back could be lost to another thread's write, or to an interrupt.
-    return _Text(file, encoding, errors, newline, write_through=True)
+    layer = _Text(file, encoding, errors, newline, write_through=True)
+    if isinstance(file, _Writer):
+        file.is_getting_our_text = False
+    return layer

@@ -1,4 +1,4 @@
-"""Deferred errors: a file that a library drops unsaved fails the process's next change, or else its exit.
+"""Deferred errors: a file that is dropped unsaved fails the process's next change, or else its exit.
 
 src/unsaved.rs keeps the list and watches the exit. A forked child of `multiprocessing` skips that, and nobody looks at
 the status of a pool's worker. So a child also logs its losses for its parent, which reports those that the child has not.
@@ -64,6 +64,7 @@ def note_unsaved(key: int, message: str) -> None:
             multiprocessing.util.Finalize(None, _fail_if_unsaved, exitpriority=-sys.maxsize)
         _watched_process = os.getpid()
     _native.note_unsaved(key, message)
+    _watch_for_quick_exit()
 
 
 def note_ended(key: int, is_lost: bool) -> None:
@@ -113,16 +114,17 @@ def _exit_if_unsaved() -> None:
 
 
 def _watch_for_quick_exit() -> None:
-    """`os._exit` runs no handler, but from Python 3.12 a monitor sees it called. Only a process with a loss gets one."""
-    monitoring, quick_exit = getattr(sys, "monitoring", None), os._exit
+    """`os._exit` and `os.execv` run no handler, but from Python 3.12 a monitor sees them called."""
+    monitoring, quick_exit, replacers = getattr(sys, "monitoring", None), os._exit, (os.execv, os.execve)
     if not monitoring or sys.is_finalizing() or _MONITOR_NAME in map(monitoring.get_tool, _SPARE_MONITORS):
         return
 
     def on_call(_code: object, _offset: int, function: object, status: object) -> object:
-        if function is not quick_exit:
+        if function is not quick_exit and function is not replacers[0] and function is not replacers[1]:
             # That place in the code then runs at full speed again.
             return monitoring.DISABLE
-        if isinstance(status, int) and status == 0:
+        if function is not quick_exit or (isinstance(status, int) and status == 0):
+            _inherit_from_children()
             _exit_if_unsaved()
         return None
 

@@ -18,12 +18,14 @@ from types import FrameType
 from typing import Any, NoReturn
 
 from fsspec import AbstractFileSystem
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import make_instance
 from fsspec.transaction import Transaction
 
-from . import _callers, _parquet, errors
+from . import _callers, _checked_copies, _parquet, errors
 
 # A wrapper is no further up the stack than this from its first call on us, even through other wrappers.
 _FRAMES_MAX = 12
@@ -120,8 +122,11 @@ class _ReadingCache(_Restricted, CachingFileSystem):
         return file
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
+        """`blockcache` needs files of fsspec's own class, and could mix versions in its copy. So it keeps none."""
         _check_only_reads(mode)
-        return super()._open(path, mode, **options)
+        file = self.fs._open(self._strip_protocol(path), mode, **options)
+        compression = get_compression(path, self.compression)
+        return compr[compression](file, mode="rb") if compression else file
 
     # fsspec's own three answer "no" to any error.
     def exists(self, path: str, **_: Any) -> bool:
@@ -135,11 +140,28 @@ class _ReadingCache(_Restricted, CachingFileSystem):
 
 
 class _ReadingFileCache(_ReadingCache):
-    """fsspec opens several files at once only through a cache that has this method."""
+    def _check_file(self, path: str) -> Any:
+        """All of fsspec's ways to read ask this first. For a checked cache it fetches, so that they never do."""
+        if self.check_files:
+            return _checked_copies.current(self, self._strip_protocol(path))
+        return super()._check_file(path)
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> Any:
+        _check_only_reads(mode)
+        theirs = super(_ReadingCache, self)._open
+        return _checked_copies.despite_evictions(functools.partial(theirs, path, mode, **options))
 
     def open_many(self, open_files: Any, **options: Any) -> Any:
+        """fsspec opens several files at once only through a cache that has this method."""
         _check_only_reads(open_files.mode)
-        return super().open_many(open_files, **options)
+        return _checked_copies.despite_evictions(functools.partial(super().open_many, open_files, **options))
+
+    def cat(self, *arguments: Any, **options: Any) -> Any:
+        return _checked_copies.despite_evictions(functools.partial(super().cat, *arguments, **options))
+
+    def pop_from_cache(self, path: str) -> None:
+        _checked_copies.forget(self, self._strip_protocol(path))
+        super().pop_from_cache(path)
 
 
 def _check_only_reads(mode: str) -> None:

@@ -6,6 +6,9 @@ use std::time::Duration;
 use pactfs_client::ClientConfig;
 use pactfs_types::op::{Entry, Stat};
 use pactfs_types::{Error, Result};
+use pyo3::PyResult;
+
+use crate::runtime::raise;
 
 pub fn config(cluster: Option<PathBuf>) -> Result<ClientConfig> {
     cluster.map_or_else(ClientConfig::from_env, ClientConfig::load)
@@ -17,8 +20,10 @@ pub fn timeout(seconds: f64) -> Result<Duration> {
     positive.ok_or_else(|| Error::invalid(format!("a timeout is a positive number of seconds, not {seconds}")))
 }
 
-pub fn json(record: impl serde::Serialize) -> String {
-    serde_json::to_string(&record).expect("our records always encode")
+/// A failure is an ordinary exception, since `except Exception` does not catch a panic.
+pub fn json(record: impl serde::Serialize) -> PyResult<String> {
+    serde_json::to_string(&record)
+        .map_err(|error| raise(Error::invalid(format!("Python cannot be given this: {error}"))))
 }
 
 /// Python has no use for them, and JSON cannot hold them: their keys are not strings.

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use pactfs_client::{TO_THE_END, check_joinable};
-use pactfs_types::acl::AclChange;
 use pactfs_types::op::{Answer, AttributeChange, Detail, Fields, Listing, Op, Removal, WriteAt};
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::convert::{entries_without_acls, json, without_acls};
+use crate::replacing;
 use crate::runtime::{Local, raise};
 use crate::stream::Stream;
 
@@ -105,7 +105,7 @@ impl Files {
             "posix" => Fields::Posix,
             _ => Fields::All,
         };
-        self.look(py, async |files| files.stat_fields(&path, follow, fields).await).map(without_acls).map(json)
+        self.look(py, async |files| files.stat_fields(&path, follow, fields).await).map(without_acls).and_then(json)
     }
 
     fn link_destination(&self, py: Python, target: &str) -> PyResult<String> {
@@ -119,7 +119,7 @@ impl Files {
             files.list_starting(&path, prefix, if stats { Detail::Fields(Fields::Posix) } else { Detail::Names })
         })
         .map(entries_without_acls)
-        .map(json)
+        .and_then(json)
     }
 
     #[pyo3(signature = (path, prefix, after))]
@@ -128,13 +128,13 @@ impl Files {
         self.look(py, |files| {
             files.list_page_starting(&path, prefix, after.map(str::to_owned), Detail::Fields(Fields::Posix))
         })
-        .map(|page| json(Listing { entries: entries_without_acls(page.entries), ..page }))
+        .and_then(|page| json(Listing { entries: entries_without_acls(page.entries), ..page }))
     }
 
     /// Which version of the file this transaction has now. It counts as no read.
     fn version(&self, py: Python, path: &str) -> PyResult<String> {
         let path = parse(path)?;
-        self.look(py, |files| files.version(&path)).map(json)
+        self.look(py, |files| files.version(&path)).and_then(json)
     }
 
     /// With a `version`, it fails if the transaction has rewritten those bytes since.
@@ -186,11 +186,12 @@ impl Files {
                     found.push((extent.file_offset, extent.bytes, block, extent.block_offset));
                 }
                 if page.end_of_file {
-                    return Ok(json(found));
+                    return Ok(found);
                 }
                 offset = page.end;
             }
         })
+        .and_then(json)
     }
 
     fn put(&self, py: Python, path: &str, data: &[u8]) -> PyResult<()> {
@@ -254,23 +255,17 @@ impl Files {
         self.perform_below(py, parent, Op::Clone { from: parse(source)?, to: parse(target)?, recursive })
     }
 
-    /// As `copy` of a file, for fsspec, whose callers count on a file that is written over keeping its permissions. The copy
-    /// takes that file's group and ACL, and gives others only the rights that both files' modes give.
-    fn copy_over(&self, py: Python, source: &str, target: &str) -> PyResult<()> {
-        let (from, to) = (parse(source)?, parse(target)?);
-        self.files.call(py, async |files| {
-            let stat = async |path| files.stat_fields(path, true, Fields::Basic).await;
-            let (new, old) = (stat(&from).await?, stat(&to).await?);
-            // Unless it is the same ACL, the original's mask is no right of the copy's group.
-            let rights = if old.acls == new.acls { new.mode } else { new.plain_mode() };
-            let mode = rights & (old.mode | 0o700) & 0o777;
-            // Only its members may give a file a group, so that is left alone if it decides nothing.
-            let group = (!old.acls.is_none() || mode >> 3 & 0o7 != mode & 0o7).then_some(old.group);
-            let acl = Some(Box::new(AclChange::Both(old.acls)));
-            let change = AttributeChange { mode: Some(mode), group, acl, ..Default::default() };
-            let copy = Op::Clone { from, to: to.clone(), recursive: false };
-            files.run(vec![copy, Op::SetAttributes { path: to, change }]).await.map(drop)
-        })
+    /// Whether everybody may pass through it.
+    fn is_open_to_all(&self, py: Python, folder: &str) -> PyResult<bool> {
+        let path = parse(folder)?;
+        let stat = self.look(py, async |files| files.stat_fields(&path, true, Fields::Basic).await)?;
+        Ok(stat.plain_mode() & 0o011 == 0o011)
+    }
+
+    /// As `copy` of a file, for fsspec, whose callers count on a file that is written over keeping its permissions.
+    fn copy_over(&self, py: Python, source: &str, target: &str, is_private: bool) -> PyResult<()> {
+        let (from, to) = (&parse(source)?, &parse(target)?);
+        self.files.call(py, |files| files.atomically(move |files| replacing::copy_over(files, from, to, is_private)))
     }
 
     fn remove(&self, py: Python, path: &str, recursive: bool) -> PyResult<()> {

@@ -10,6 +10,7 @@ mod files;
 mod jobs;
 #[expect(unsafe_code, reason = "it is the allocator")]
 mod recycling;
+mod replacing;
 mod runtime;
 #[expect(unsafe_code, reason = "it lends Python a view of bytes")]
 mod stream;

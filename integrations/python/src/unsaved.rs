@@ -1,4 +1,4 @@
-//! Files that libraries are writing outside a transaction, so that none can be lost in silence.
+//! Files that are being written outside a transaction, so that none can be lost in silence.
 //!
 //! A finalizer cannot raise. So, as with a failed write-back in Linux, a later call reports the loss. If none does,
 //! the process does not exit 0, as Python does not when it cannot flush stdout. This is kept here, and not in Python,

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import time
 import uuid
 from pathlib import Path
@@ -96,6 +97,9 @@ def cluster(tmp_path_factory):
     """Shared by all tests, so none may harm it."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         os.environ["PACTFS_CLUSTER"] = cluster.file
+        # So that the suite runs once on a tree in which everything has an ACL, and once on one without.
+        if sys.version_info >= (3, 12):
+            cluster.run("setfacl", "-m", "u:observer:rX,d:u:observer:rX,d:g::rX,d:o::rX", "/")
         yield cluster
 
 

@@ -44,3 +44,12 @@ def test_a_seek_finds_the_end_in_a_transaction(client, home, buffering, whence, 
         file.write(b"a mistake ")
         file.truncate(end)
     assert client.read(path) == b"old " + first
+
+
+def test_a_text_appender_seeks_and_tells_in_a_transaction(client, home):
+    client.put(path := f"{home}/log", b"old ")
+    with client.transaction() as txn, txn.open(path, "a") as file:
+        file.write("new ")
+        assert file.tell() == file.seek(0, os.SEEK_END) == 8
+        file.write("end")
+    assert client.read(path) == b"old new end"

@@ -8,6 +8,7 @@ import fsspec
 import pytest
 
 from pactfs import errors
+from pactfs._backend import Backend
 
 
 @pytest.fixture
@@ -138,8 +139,8 @@ def test_a_file_that_is_replaced_as_many_are_downloaded_is_fetched_again(client,
         download(*arguments, **options)
         client.put(path, b"new")
 
-    download, options = type(spec).get_file, {"cache_storage": str(tmp_path), "check_files": True}
-    monkeypatch.setattr(type(spec), "get_file", download_and_replace)
+    download, options = Backend.get_file, {"cache_storage": str(tmp_path), "check_files": True}
+    monkeypatch.setattr(Backend, "get_file", download_and_replace)
     for expected in b"old", b"new":
         with fsspec.open_files(f"filecache::pactfs://{path}", filecache=options) as [file], file:
             assert file.read() == expected
@@ -150,7 +151,7 @@ def test_a_download_that_fails_leaves_no_old_bytes_under_the_new_key(client, spe
     read(cache, path)
     client.put(path, b"new")
     with monkeypatch.context() as outage, pytest.raises(ZeroDivisionError):
-        outage.setattr(type(spec), "get_file", lambda *_, **__: 1 / 0)
+        outage.setattr(Backend, "get_file", lambda *_, **__: 1 / 0)
         read(cache, path)
     assert read(cache, path) == b"new"
 

@@ -167,8 +167,7 @@ def test_a_file_that_is_never_closed_is_discarded_with_a_warning(client, home, m
     with pytest.warns(RuntimeWarning, match="never closed"):
         spec().open(f"{home}/f", mode, compression=compression).write(b"half" if "b" in mode else "half")
     assert client.listdir(home) == []
-    if "b" in mode:
-        expect_loss(client, f"{home}/f")
+    expect_loss(client, f"{home}/f")
 
 
 def test_pyarrow_publishes_a_whole_dataset_in_one_transaction(client, home):

@@ -49,6 +49,7 @@ def begun(spec, path, mode="wb", **options):
 def test_an_archive_that_is_dropped_does_not_publish_the_file_that_it_was_given(client, path):
     fsspec.filesystem("zip", fo=client.open(path, "wb"), mode="w").pipe("first", b"")
     gc.collect()
+    expect_loss(client, path)
     assert client.read(path) == b"old"
 
 
@@ -58,6 +59,7 @@ def test_nor_does_any_finalizer_that_leaves_a_files_block(client, path, options)
     stack.enter_context(client.open(path, **options))
     with pytest.warns(RuntimeWarning, match="never closed"):
         Owner(stack.close)
+    expect_loss(client, path)
     assert client.read(path) == b"old"
 
 
@@ -101,6 +103,7 @@ def test_a_wrapper_that_is_collected_publishes_nothing(client, home, wrap, is_in
     wrapper.cycle = is_in_a_cycle and wrapper
     del wrapper
     gc.collect()
+    expect_loss(client, f"{home}/f")
     assert client.read(f"{home}/f") == b"old"
 
     wrapper = wrap(client.open(f"{home}/f", "wb"))
@@ -120,6 +123,7 @@ def test_a_layer_of_pythons_over_such_a_wrapper_publishes_nothing(client, home, 
     del text
     gc.collect()
     assert client.listdir(home) == []
+    expect_loss(client, f"{home}/f")
 
     with io.TextIOWrapper(io.BufferedWriter(Counted(client.open(f"{home}/f", "wb")))) as text:
         text.write("whole")

@@ -3,9 +3,6 @@
 import bz2
 import contextlib
 import lzma
-import os
-import subprocess
-import sys
 import threading
 from multiprocessing.pool import ThreadPool
 
@@ -54,16 +51,6 @@ def test_a_url_that_a_failed_block_left_in_an_older_pool_of_multiprocessings_is_
     assert client.listdir(home) == []
 
 
-@open_bug("unclosed-file-is-lost-unheard-at-os-exit")
-def test_a_process_that_skips_its_exit_hears_of_a_file_that_it_left_open(client, home):
-    script = f"""import fsspec, os
-file = fsspec.filesystem("pactfs").open("{home}/f", "wb")
-file.write(b"reads")
-os._exit(0)"""
-    ended = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_S, check=False)
-    assert ended.returncode != 0 or client.exists(f"{home}/f")
-
-
 @open_bug("read-parquet-mixes-two-versions")
 def test_two_readers_that_share_a_filesystem_of_pyarrows_each_read_one_version(client, spec, home):
     tables = [{"tumour": [1], "normal": [2]}, {"normal": [20], "tumour": [10]}]
@@ -96,10 +83,3 @@ def test_a_close_beneath_an_open_compressor_of_text_does_not_empty_the_file(clie
     with contextlib.suppress(ValueError):
         writer.close()
     assert client.read(f"{home}/f") == b"old"
-
-
-@open_bug("text-appender-cannot-seek-in-a-transaction", raises=OSError)
-def test_a_text_appender_seeks_to_the_end_in_a_transaction(client, home):
-    client.put(path := f"{home}/log", b"old ")
-    with client.transaction() as txn, txn.open(path, "a") as file:
-        assert file.seek(0, os.SEEK_END) == 4

@@ -48,14 +48,14 @@ OPENERS = {
 def test_closing_a_generator_does_not_discard_its_file_in_silence(client, home, way):
     with pytest.raises(errors.Invalid, match="GeneratorExit"):
         fed(lambda: OPENERS[way](client, f"{home}/f")).close()
-    if way == "fsspec":
-        expect_loss(client, f"{home}/f")
+    expect_loss(client, f"{home}/f")
     assert client.listdir(home) == []
 
 
 def test_a_generator_that_is_closed_after_a_failure_does_not_hide_that(client, home):
     with pytest.raises(ZeroDivisionError), contextlib.closing(fed(lambda: client.open(f"{home}/f", "w"))):
         1 / 0
+    expect_loss(client, f"{home}/f")
     assert client.listdir(home) == []
 
 
@@ -104,11 +104,13 @@ def test_an_iterator_that_closes_its_file_at_its_end_does_not_discard_it_in_sile
     file, lines = client.open(f"{home}/f", "w"), iter(["line\n"])
     with pytest.raises(errors.Invalid, match="StopIteration"):
         list(iter(copy_one, None))
+    expect_loss(client, f"{home}/f")
 
 
 def test_a_successful_exit_warns_of_the_file_that_it_discards(client, home):
     with pytest.warns(RuntimeWarning, match="discarded"), pytest.raises(SystemExit), client.open(f"{home}/f", "w"):
         sys.exit(0)
+    expect_loss(client, f"{home}/f")
     assert client.listdir(home) == []
 
 
@@ -177,8 +179,7 @@ def test_a_file_or_a_writer_that_is_collected_publishes_nothing(client, spec, ho
         holder.append(is_in_a_cycle and holder)
         del holder
         gc.collect()
-    if way not in ("w", "r+", "unbuffered", "gzip", "__del__"):
-        expect_loss(client, f"{home}/f")
+    expect_loss(client, f"{home}/f")
     assert client.read(f"{home}/f") == b"old"
 
 
@@ -223,6 +224,7 @@ def test_a_finalizer_may_write_a_whole_file(client, home):
 def test_a_close_by_weakref_saves_a_file_only_if_the_program_calls_it(client, home):
     with pytest.warns(RuntimeWarning, match="never closed"):
         weakref.finalize(set(), begun(client.open(f"{home}/dropped", "w")).close)
+    expect_loss(client, f"{home}/dropped")
     owner = set()
     weakref.finalize(owner, begun(client.open(f"{home}/called", "w")).close)()
     assert client.listdir(home) == ["called"]

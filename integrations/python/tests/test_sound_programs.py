@@ -16,6 +16,7 @@ import pyarrow
 import pyarrow.orc
 import pyarrow.parquet
 import pytest
+from conftest import expect_loss
 
 from pactfs import errors
 
@@ -46,6 +47,7 @@ def test_a_generator_that_another_closes_does_not_discard_its_file_in_silence(cl
     lines.send("line\n")
     with pytest.raises(errors.Invalid, match="GeneratorExit"):
         lines.close()
+    expect_loss(client, f"{home}/f")
 
 
 @pytest.mark.parametrize("end, told", [(StopIteration, errors.Invalid), (EOFError, EOFError)])

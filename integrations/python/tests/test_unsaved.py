@@ -1,4 +1,4 @@
-"""Outside a transaction, a file that a library drops unsaved fails the next change, or else the exit."""
+"""Outside a transaction, a file that is dropped unsaved fails the next change, or else the exit."""
 
 import contextlib
 import gc
@@ -25,6 +25,12 @@ LOSING = {
     "compressor": COMPRESSOR,
     "text": "import bz2; file = bz2.open(spec.open(path, 'wb'), 'wt'); file.write('new'); file.close(); del file\n",
     "dropped": "spec.open(path, 'wb').write(b'new')\n",
+    "json": "import json; json.dump('new', fs.open(path, 'w'))\n",
+    "text of fsspec's": "print('new', file=spec.open(path, 'w'))\n",
+    "unbuffered": "fs.open(path, 'wb', buffering=0).write(b'new')\n",
+    "appended": "fs.open(path, 'a').write('new')\n",
+    "updated": "fs.open(path, 'w+b').write(b'new')\n",
+    "emptied": "fs.open(path, 'wb')\n",
 }
 REFUSED = {
     "compressor": "fsspec.open(url, 'wb', compression='gzip').open()",
@@ -66,6 +72,22 @@ def test_nor_can_it_exit_as_a_success(client, home, script):
     assert client.listdir(home) == []
 
 
+QUICK_EXITS = ["os._exit(0)", "os.execv('/bin/true', ['true'])", "os.execlpe('true', 'true', os.environ)"]
+
+
+@pytest.mark.xfail(sys.version_info < (3, 12), reason="unclosed-file-is-lost-unheard-at-os-exit", strict=True)
+@pytest.mark.parametrize("leave", QUICK_EXITS)
+def test_nor_can_it_skip_its_exit_while_a_file_is_open(client, home, leave):
+    ended = run(f"file = fs.open(path, 'w'); print('new', file=file, flush=True); {leave}", f"{home}/f")
+    assert ended.returncode == 1 and f"pactfs: {home}/f was left unfinished" in ended.stderr
+
+
+@pytest.mark.parametrize("leave", QUICK_EXITS)
+def test_it_can_once_that_is_closed(client, home, leave):
+    assert run(f"file = fs.open(path, 'w'); file.write('new'); file.close(); {leave}", f"{home}/f").returncode == 0
+    assert client.read(f"{home}/f") == b"new"
+
+
 def test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program(client, home):
     ended = run(ARCHIVE, f"{home}/f")
     if ARCHIVE_IS_SAVED:
@@ -81,7 +103,7 @@ def test_a_zip_filesystem_on_a_url_saves_its_archive_or_fails_the_program(client
         (COMPRESSOR + "try: fs.put(path, b'')\nexcept pactfs.errors.FileLost: pass", 0),
         ("with spec.open(path, 'wb'): sys.exit(0)", 1),
         ("try:\n  with spec.open(path, 'wb'): 1 / 0\nexcept ZeroDivisionError: pass", 0),
-        ("fs.open(path, 'wb').write(b'dropped by the program itself'); fs.put(path, b'')", 0),
+        ("fs.open(path, 'wb').write(b'dropped by the program itself'); fs.put(path, b'')", 1),
         ("atexit.register(spec.open(path, 'wb').close)", 0),
         ("with spec.open(path, 'wb'):\n  if not os.fork(): sys.exit(0)\n  assert os.wait()[1] == 0", 0),
     ],

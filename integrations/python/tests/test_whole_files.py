@@ -349,6 +349,8 @@ def test_a_close_heeds_the_failure_of_its_own_thread_and_of_the_opener(client, h
             raise KeyError
         finally:
             told = pool.submit(close).exception()
+    if not fails:
+        expect_loss(client, f"{home}/f")
     assert (client.read(f"{home}/f"), bool(told)) == (b"old", True)
 
 
