@@ -49,8 +49,11 @@ impl AclName {
             if acl.named.len() > NAMED_MAX {
                 return Err(FuseError(Errno::ENOSPC));
             }
-            let name = |whom: &Named| whom.name().parse().map(|number| Some(ids.name_in_acl(whom, number)));
-            acl.renamed(name).map_err(|_| FuseError(Errno::EINVAL))
+            let number = |whom: &Named| whom.name().parse().map_err(|_| FuseError(Errno::EINVAL));
+            let acl = acl.renamed(|whom| ids.name_in_acl(whom, number(whom)?).map(Some))?;
+            // The directory's members of such a group would count as anybody else.
+            let bars_nobody = |(whom, rights): (&Named, &u16)| whom.is_memberless() && acl.other & !rights != 0;
+            if acl.named.iter().any(bars_nobody) { Err(FuseError(Errno::EINVAL)) } else { Ok(acl) }
         };
         // Older kernels pass on a bare version, by which `setfacl -k` means to remove it.
         let acl = value.filter(|value| value.len() > 4).map(parse).transpose()?;

@@ -6,12 +6,14 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, FileType, INodeNo, Mode, SetAttr, TimeOrNow};
+use fuser::{Errno, FileAttr, FileType, INodeNo, Mode, SetAttr, TimeOrNow};
 use nix::unistd::{Gid, Uid};
+use pactfs_types::User;
 use pactfs_types::acl::Named;
 use pactfs_types::op::{AttributeChange, Kind, Stat};
 use rustix::thread::{CapabilitySet, capabilities};
 
+use crate::fault::{FuseError, Result};
 use crate::groups::{GroupIds, UserIds, has_few_groups};
 
 /// What a program asks for, and its umask. Only the coordinator knows whether a default ACL overrides that.
@@ -35,16 +37,18 @@ const NOBODY: u32 = 65534;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ShownOwners {
-    /// A transaction may be in a user namespace that has no other user, and the kernel refuses to change a file whose
-    /// owner it cannot name.
-    AllOurs,
-    UnknownAsOurs,
+    /// The user's files show as ours. Others' never do, or `find -user $USER -delete` would remove them.
+    UserAsOurs,
+    /// The same, but a user whom this machine knows shows by that number.
+    UserByName,
     /// A mount for all users is root's, whose files are trusted.
     UnknownAsNobody,
 }
 
 pub struct OwnerIds {
     shown: ShownOwners,
+    /// The mount's, if it has just one.
+    user: Option<User>,
     /// The user and group id that count as ours, in place of this process's.
     account: Option<u32>,
     users: UserIds,
@@ -52,24 +56,27 @@ pub struct OwnerIds {
 }
 
 impl OwnerIds {
-    /// `usual_group` is the one that the user's new files get.
-    pub fn new(shown: ShownOwners, usual_group: Option<String>) -> Self {
-        let groups = GroupIds::new(usual_group, Gid::current().into(), shown == ShownOwners::AllOurs, has_few_groups());
-        Self { shown, account: None, users: UserIds::default(), groups }
+    pub fn new(shown: ShownOwners, user: Option<User>) -> Self {
+        let is_always_ours = shown == ShownOwners::UserAsOurs;
+        let groups = GroupIds::new(usual_group(&user), Gid::current().into(), is_always_ours, has_few_groups());
+        Self { shown, user, account: None, users: UserIds::default(), groups }
     }
 
     /// For a mount that a worker's supervisor has made. Unless the worker may mount, that took a user namespace.
-    pub fn all_of(account: Option<u32>, usual_group: Option<String>) -> Self {
+    pub fn hosted(account: Option<u32>, user: Option<User>) -> Self {
         let may_mount = capabilities(None).is_ok_and(|ours| ours.effective.contains(CapabilitySet::SYS_ADMIN));
-        let has_one_number = !may_mount || has_few_groups();
-        let groups = GroupIds::new(usual_group, account.unwrap_or_else(|| Gid::current().into()), true, has_one_number);
-        Self { shown: ShownOwners::AllOurs, account, users: UserIds::default(), groups }
+        let (ours, has_one_number) = (account.unwrap_or_else(|| Gid::current().into()), !may_mount || has_few_groups());
+        let mut groups = GroupIds::new(usual_group(&user), ours, true, has_one_number);
+        if let Some(user) = user.as_ref().filter(|_| account.is_some()) {
+            groups = groups.for_task_account_of(user);
+        }
+        Self { shown: ShownOwners::UserAsOurs, user, account, users: UserIds::default(), groups }
     }
 
     /// For a caller that sets owner, group and mode itself.
     pub fn blank() -> Self {
         let groups = GroupIds::new(None, NOBODY, true, true);
-        Self { shown: ShownOwners::AllOurs, account: Some(NOBODY), users: UserIds::default(), groups }
+        Self { shown: ShownOwners::UserAsOurs, user: None, account: Some(NOBODY), users: UserIds::default(), groups }
     }
 
     pub fn attributes(&self, ino: INodeNo, stat: &Stat) -> FileAttr {
@@ -94,41 +101,86 @@ impl OwnerIds {
     }
 
     /// All that is asked but the size. Giving a file to whoever it seems to belong to already changes nothing.
-    pub fn change(&self, asked: &SetAttr, stat: &Stat) -> Option<AttributeChange> {
-        let user_name = |uid| self.users.name(uid);
+    pub fn change(&self, asked: &SetAttr, stat: &Stat) -> Result<Option<AttributeChange>> {
         let now_ns = now_ns();
         let ns = |time| if let TimeOrNow::SpecificTime(time) = time { to_ns(time) } else { now_ns };
+        let owner = asked.uid.filter(|&uid| uid != self.uid(&stat.owner) && !self.is_roots_habit(uid));
+        let group = asked.gid.filter(|&gid| gid != self.groups.number(&stat.group));
+        let (mode, acl) = asked.mode.map(|mode| self.groups.mode_to_set(stat, mode.bits())).unzip();
         let change = AttributeChange {
-            mode: asked.mode.map(|mode| mode.bits()),
-            owner: asked.uid.filter(|&uid| uid != self.uid(&stat.owner)).map(user_name),
-            group: asked.gid.filter(|&gid| gid != self.groups.number(&stat.group)).map(|gid| self.groups.name(gid)),
+            mode,
+            acl: acl.flatten().map(Box::new),
+            owner: owner.map(|uid| self.user_name(uid)).transpose()?,
+            group: group.map(|gid| self.groups.name(gid).map_err(failed_lookup)).transpose()?,
             mtime_ns: asked.mtime.map(ns),
             atime_ns: asked.atime.map(ns),
             ..AttributeChange::default()
         };
         let changes = change != AttributeChange::default();
-        changes.then_some(AttributeChange { ctime_ns: Some(now_ns), of_link: true, ..change })
+        Ok(changes.then_some(AttributeChange { ctime_ns: Some(now_ns), of_link: true, ..change }))
+    }
+
+    /// Run by root, `cp -p` and `tar` fail unless they may give a copy to its original's owner. Only they ask for a stand-in.
+    /// If the cluster's user is an ordinary one the copy stays that user's, as it would if they knew.
+    fn is_roots_habit(&self, uid: u32) -> bool {
+        self.ours() == 0 && self.user.as_ref().is_some_and(|user| !user.superuser) && self.users.is_stand_in(uid)
     }
 
     pub fn number_in_acl(&self, whom: &Named) -> u32 {
         match whom {
-            Named::User(name) => self.users.number(name),
+            Named::User(name) if self.account.is_some() && self.is_user(name) => self.ours(),
+            Named::User(name) => self.number_of_another(name),
             Named::Group(name) => self.groups.number(name),
         }
     }
 
-    pub fn name_in_acl(&self, whom: &Named, number: u32) -> String {
-        if matches!(whom, Named::User(_)) { self.users.name(number) } else { self.groups.name(number) }
+    pub fn name_in_acl(&self, whom: &Named, number: u32) -> Result<String> {
+        match whom {
+            Named::User(_) => self.user_name(number),
+            Named::Group(_) => self.groups.name(number).map_err(failed_lookup),
+        }
+    }
+
+    fn user_name(&self, uid: u32) -> Result<String> {
+        match &self.user {
+            Some(user) if self.account == Some(uid) => Ok(user.name.clone()),
+            _ => self.users.name(uid).map_err(failed_lookup),
+        }
+    }
+
+    fn is_user(&self, name: &str) -> bool {
+        self.user.as_ref().is_some_and(|user| user.name == name)
+    }
+
+    fn ours(&self) -> u32 {
+        self.account.unwrap_or_else(|| Uid::current().into())
+    }
+
+    fn number_of_another(&self, name: &str) -> u32 {
+        self.users.known(name).filter(|&uid| Some(uid) != self.account).unwrap_or_else(|| self.users.stand_in(name))
     }
 
     fn uid(&self, name: &str) -> u32 {
-        self.known_uid(name).or(self.account).unwrap_or_else(|| Uid::current().into())
+        // A user namespace may have no other user, and the kernel refuses to change a file whose owner it cannot name.
+        let is_ours = self.is_user(name) || self.user.is_none() || self.groups.has_one_number;
+        match self.shown {
+            ShownOwners::UnknownAsNobody => self.users.known(name).unwrap_or(NOBODY),
+            ShownOwners::UserByName if is_ours => self.users.known(name).unwrap_or_else(|| self.ours()),
+            ShownOwners::UserAsOurs if is_ours => self.ours(),
+            _ => self.number_of_another(name),
+        }
     }
+}
 
-    fn known_uid(&self, name: &str) -> Option<u32> {
-        let number = (self.shown != ShownOwners::AllOurs).then_some(&self.users)?.known(name);
-        number.or((self.shown == ShownOwners::UnknownAsNobody).then_some(NOBODY))
-    }
+/// The one that the user's new files get.
+fn usual_group(user: &Option<User>) -> Option<String> {
+    user.as_ref().map(|user| user.primary_group().to_owned())
+}
+
+/// The number may well have a name, so it must not be stored as it is.
+fn failed_lookup(error: std::io::Error) -> FuseError {
+    tracing::warn!(%error, "this machine's database of users and groups has failed");
+    FuseError(Errno::EIO)
 }
 
 /// A folder of our own that stands for none in the cluster.

@@ -1,22 +1,26 @@
-//! The numbers by which a mount shows the cluster's groups.
+//! The numbers by which a mount shows the cluster's users and groups.
 //!
-//! `cp -p` changes a copy's group only if its number differs from the original's, and then gives it the original's mode. So
-//! two groups must never share a number, or the copy would open the original's bytes to the wrong group. A group that this
-//! machine does not know gets a *stand-in*, and a `chown` to that number means that group.
+//! `cp -p` changes a copy's group only if its number differs from the original's, and `find -user` goes by numbers too. So
+//! two names must never share one. A name that this machine does not know gets a *stand-in*, and a `chown` to that number
+//! means that name.
 //!
-//! A user namespace may have only one group, and the kernel refuses to change a file of any other. There all groups do share
-//! a number, so any but the user's usual one is shown with no rights beyond everybody's.
+//! A user namespace hides ACLs. It may also have only one group, and the kernel refuses to change a file of any other. The
+//! middle digit of a mode then means the user's usual group alone, both when it is shown and when a copy is given it.
 
+use std::io;
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use nix::unistd::{Gid, Group, User};
+use nix::unistd::User;
+use pactfs_host::LocalGroup;
+use pactfs_types::acl::{AclChange, Acls, Permissions};
 use pactfs_types::op::Stat;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 /// They fit in a `ustar` header, and lie above the numbers that sites usually give out.
-const STAND_INS: std::ops::Range<u32> = 2_000_000..1 << 21;
+pub const STAND_INS: Range<u32> = 2_000_000..1 << 21;
 /// A mount lasts long enough for accounts to come and go.
 const NUMBER_TIME: Duration = Duration::from_secs(60);
 
@@ -25,11 +29,13 @@ pub struct GroupIds {
     usual: Option<String>,
     ours: u32,
     is_usual_always_ours: bool,
-    has_one_number: bool,
+    pub has_one_number: bool,
+    /// See [`groups_of_task_account`].
+    of_account: Vec<(String, u32)>,
     table: Mutex<Table>,
 }
 
-/// The same for the users that ACLs name. `setfacl` writes back all the entries that it has read, so no two may share a number.
+/// The same for users. `setfacl` writes back all the entries that it has read, so no two may share a number.
 pub struct UserIds(Mutex<Table>);
 
 struct Table {
@@ -44,6 +50,7 @@ impl Table {
         Mutex::new(Self { look_up, known: FxHashMap::default(), stand_ins: FxHashMap::default() })
     }
 
+    /// A name whose lookup fails gets a stand-in, which leads back to it.
     fn known(&mut self, name: &str) -> Option<u32> {
         if let Some(&(number, _)) = self.known.get(name).filter(|(_, asked_at)| asked_at.elapsed() < NUMBER_TIME) {
             return number;
@@ -62,6 +69,14 @@ impl Table {
     }
 }
 
+/// The user's groups but the first, with the numbers by which a task's account is in them. So `cp -p` keeps a group on the
+/// worker's own disk too. They are stand-ins, which give the account no right to the worker's files.
+pub fn groups_of_task_account(user: &pactfs_types::User) -> Vec<(String, u32)> {
+    let mut table = Table::new(|_| None).into_inner();
+    let others = user.groups.iter().filter(|group| *group != user.primary_group());
+    others.map(|group| (group.clone(), table.stand_in(group))).collect()
+}
+
 impl Default for UserIds {
     fn default() -> Self {
         Self(Table::new(|name| Some(User::from_name(name).ok()??.uid.into())))
@@ -73,25 +88,40 @@ impl UserIds {
         self.0.lock().known(name)
     }
 
-    pub fn number(&self, name: &str) -> u32 {
-        self.known(name).unwrap_or_else(|| self.0.lock().stand_in(name))
+    pub fn stand_in(&self, name: &str) -> u32 {
+        self.0.lock().stand_in(name)
     }
 
-    pub fn name(&self, number: u32) -> String {
-        let stand_in = self.0.lock().stand_ins.get(&number).cloned();
-        stand_in.or_else(|| Some(User::from_uid(number.into()).ok()??.name)).unwrap_or_else(|| number.to_string())
+    pub fn is_stand_in(&self, number: u32) -> bool {
+        self.0.lock().stand_ins.contains_key(&number)
+    }
+
+    /// A number that this machine says has no name goes by its digits.
+    pub fn name(&self, number: u32) -> io::Result<String> {
+        if let Some(name) = self.0.lock().stand_ins.get(&number) {
+            return Ok(name.clone());
+        }
+        Ok(User::from_uid(number.into())?.map_or_else(|| number.to_string(), |user| user.name))
     }
 }
 
 impl GroupIds {
     pub fn new(usual: Option<String>, ours: u32, is_usual_always_ours: bool, has_one_number: bool) -> Self {
-        let table = Table::new(|name| Some(Group::from_name(name).ok()??.gid.into()));
-        Self { usual, ours, is_usual_always_ours, has_one_number, table }
+        let table = Table::new(|name| Some(LocalGroup::named(name).ok()??.id));
+        Self { usual, ours, is_usual_always_ours, has_one_number, of_account: Vec::new(), table }
+    }
+
+    pub fn for_task_account_of(mut self, user: &pactfs_types::User) -> Self {
+        self.of_account = groups_of_task_account(user);
+        self.table.get_mut().stand_ins.extend(self.of_account.iter().map(|(name, number)| (*number, name.clone())));
+        self
     }
 
     pub fn number(&self, name: &str) -> u32 {
         if self.has_one_number {
             return self.ours;
+        } else if let Some((_, number)) = self.of_account.iter().find(|(group, _)| group == name) {
+            return *number;
         }
         let mut table = self.table.lock();
         let of_usual = |usual| table.known(usual).filter(|_| !self.is_usual_always_ours).unwrap_or(self.ours);
@@ -101,18 +131,40 @@ impl GroupIds {
         }
     }
 
-    pub fn name(&self, number: u32) -> String {
+    /// A number that this machine says has no name goes by its digits.
+    pub fn name(&self, number: u32) -> io::Result<String> {
         let usual = self.usual.clone().filter(|usual| self.number(usual) == number);
-        let known = || Some(Group::from_gid(Gid::from_raw(number)).ok()??.name);
-        let stand_in = self.table.lock().stand_ins.get(&number).cloned();
-        usual.or(stand_in).or_else(known).unwrap_or_else(|| number.to_string())
+        if let Some(name) = usual.or_else(|| self.table.lock().stand_ins.get(&number).cloned()) {
+            return Ok(name);
+        }
+        Ok(LocalGroup::with_id(number)?.map_or_else(|| number.to_string(), |group| group.name))
+    }
+
+    /// The group that programs take the file to have, if they cannot see its ACL. Otherwise they see all.
+    fn seeming_group<'a>(&'a self, stat: &'a Stat) -> Option<&'a str> {
+        match self.has_one_number {
+            true => Some(self.usual.as_deref().unwrap_or_default()),
+            false => IS_IN_USER_NAMESPACE.then_some(&stat.group),
+        }
     }
 
     pub fn shown_mode(&self, stat: &Stat) -> u16 {
-        let is_disguised = self.has_one_number && self.usual.as_ref() != Some(&stat.group);
-        // There the kernel [hides ACLs](crate::acls), and `cp -p` would give a mask to the group.
-        let mode = if self.has_one_number || *IS_IN_USER_NAMESPACE { stat.plain_mode() } else { stat.mode };
-        if is_disguised { mode & (!0o070 | mode << 3) } else { mode }
+        self.seeming_group(stat).map_or(stat.mode, |group| stat.permissions().mode_of_copy(Some(group), &Acls::NONE))
+    }
+
+    /// What a `chmod` to `mode` does. `cp -p`, `sed -i` and `rsync` make a private file and then give it the mode that its
+    /// original showed. That must not let in a group, or the entries of an inherited ACL, that they could not see.
+    pub fn mode_to_set(&self, stat: &Stat, mode: u16) -> (u16, Option<AclChange>) {
+        let Some(group) = self.seeming_group(stat).filter(|_| stat.mode & 0o077 == 0) else { return (mode, None) };
+        let meant = Permissions { group, mode, acls: &Acls::NONE, ..stat.permissions() };
+        let safe = meant.mode_of_copy(Some(&stat.group), &stat.acls);
+        if safe == mode || group != stat.group {
+            return (safe, None);
+        }
+        let mut acl = stat.acls.access(mode);
+        acl.group = mode >> 3 & 0o7;
+        acl.named.values_mut().for_each(|rights| *rights &= safe & 0o7);
+        (mode, Some(AclChange::Access(Some(acl))))
     }
 }
 
@@ -141,7 +193,7 @@ mod tests {
         // The machine knows `root` by the number that stands for the usual group.
         let groups = GroupIds::new(Some("our-lab".into()), 0, false, false);
         let names = ["our-lab", "root", "patients-1", "patients-2"];
-        assert_eq!(names.map(|name| groups.name(groups.number(name))), names);
+        assert_eq!(names.map(|name| groups.name(groups.number(name)).unwrap()), names);
         assert_eq!(groups.number("our-lab"), 0);
     }
 

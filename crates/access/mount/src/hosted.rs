@@ -26,7 +26,7 @@ pub struct HostedMount {
 struct TopFolder(Option<Arc<OwnedFd>>, Handle);
 
 impl HostedMount {
-    /// Serves `device`, whose mount has the folder `top`. All files seem to be `account`'s, and only it and root are served.
+    /// Serves `device`, whose mount has the folder `top`. The user's files seem to be `account`'s, and only it and root are served.
     /// An error of the cluster's comes wrapped in one of I/O.
     pub async fn start(scope: Scope, [device, top]: [OwnedFd; 2], account: Option<u32>) -> io::Result<Self> {
         let (path, top) = (format!("/proc/self/fd/{}", top.as_raw_fd()), Arc::new(top));

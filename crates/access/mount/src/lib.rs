@@ -100,6 +100,7 @@ mod written_files;
 use pactfs_client::{Client, Files};
 
 pub use crate::data::{DataMount, DataView, LinkRules, Viewer};
+pub use crate::groups::{STAND_INS, groups_of_task_account};
 pub use crate::hosted::HostedMount;
 pub use crate::isolation::{bind_mount, isolate_mounts};
 pub use crate::log_copies::LogCopy;

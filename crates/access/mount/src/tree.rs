@@ -41,8 +41,8 @@ use crate::{Caching, Scope};
 pub struct Tree {
     pub tenants: Tenants,
     pub is_transaction: bool,
-    /// The group that its user's new files get, if it has one user and may ask.
-    pub usual_group: Option<String>,
+    /// Its user, if it has just one.
+    pub user: Option<pactfs_types::User>,
     /// Its user, if it would [share pages](crate::shared_pages) with that user's other mounts; and what it has if the kernel can.
     pub sharing_user: Option<String>,
     pub sharing: OnceLock<Sharing>,
@@ -90,12 +90,15 @@ impl Tree {
                 let (root, user) = tokio::try_join!(client.stat(&top), client.whoami())?;
                 (root, Some(user), client.timeout())
             }
-            Scope::Transaction(files) => (files.stat(&top).await?, files.user().await?, Options::default().timeout),
+            Scope::Transaction(files) => {
+                let (root, user) = tokio::try_join!(files.stat(&top), files.user())?;
+                (root, Some(user), Options::default().timeout)
+            }
             // Only a user can ask.
             Scope::AllUsers(client) => (bare_stat(InodeId::ROOT, Kind::Dir, 0, 0), None, client.timeout()),
         };
         Ok(Self {
-            usual_group: user.as_ref().map(|user| user.primary_group().to_owned()),
+            user: user.clone(),
             sharing_user: user
                 .filter(|_| caching.shared_pieces && matches!(scope, Scope::Everyday(_)))
                 .map(|it| it.name),

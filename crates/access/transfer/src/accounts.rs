@@ -4,11 +4,12 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use nix::errno::Errno;
-use nix::unistd::{Group, User};
+use nix::unistd::{User, getegid, getgroups};
+use pactfs_host::LocalGroup;
 use parking_lot::Mutex;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -18,14 +19,14 @@ pub enum Database {
 }
 
 impl Database {
-    fn answer<T>(self, about: &str, found: nix::Result<Option<T>>) -> Result<Option<T>> {
+    fn answer<T>(self, about: &str, found: io::Result<Option<T>>) -> Result<Option<T>> {
         let (what, file) = match self {
             Self::Users => ("user", "/etc/passwd"),
             Self::Groups => ("group", "/etc/group"),
         };
         match found {
             // A bare container has no such database.
-            Err(Errno::ENOENT) if !Path::new(file).exists() => Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !Path::new(file).exists() => Ok(None),
             found => found.with_context(|| format!("this machine's {what} database failed to look up {about}")),
         }
     }
@@ -36,6 +37,7 @@ pub struct LocalAccounts {
     goes_by_number: bool,
     names: Mutex<HashMap<(Database, u32), String>>,
     ids: Mutex<HashMap<(Database, String), Option<u32>>>,
+    own_groups: Mutex<HashMap<String, Option<u32>>>,
 }
 
 impl LocalAccounts {
@@ -44,11 +46,22 @@ impl LocalAccounts {
         Self { goes_by_number: true, ..Self::default() }
     }
 
+    /// These ids have these names, whatever this machine says.
+    pub fn knowing(user: Option<(String, u32)>, groups: impl Iterator<Item = (String, u32)>) -> Self {
+        let user = user.map(|(name, id)| ((Database::Users, id), name));
+        let names = groups.map(|(name, id)| ((Database::Groups, id), name)).chain(user).collect();
+        Self { names: Mutex::new(names), ..Self::default() }
+    }
+
+    pub fn group_name(&self, id: u32) -> Result<String> {
+        self.name(Database::Groups, id)
+    }
+
     pub(crate) fn name(&self, database: Database, id: u32) -> Result<String> {
         let look_up = || match database {
             _ if self.goes_by_number => Ok(None),
             Database::Users => Ok(User::from_uid(id.into())?.map(|user| user.name)),
-            Database::Groups => Ok(Group::from_gid(id.into())?.map(|group| group.name)),
+            Database::Groups => Ok(LocalGroup::with_id(id)?.map(|group| group.name)),
         };
         Ok(match self.names.lock().entry((database, id)) {
             Entry::Occupied(known) => known.get().clone(),
@@ -62,13 +75,25 @@ impl LocalAccounts {
     pub(crate) fn id(&self, database: Database, name: &str) -> Result<Option<u32>> {
         let look_up = || match database {
             Database::Users => Ok(User::from_name(name)?.map(|user| user.uid.as_raw())),
-            Database::Groups => Ok(Group::from_name(name)?.map(|group| group.gid.as_raw())),
+            Database::Groups => Ok(LocalGroup::named(name)?.map(|group| group.id)),
         };
         let number = || name.parse().ok().filter(|&id| id != u32::MAX);
         Ok(match self.ids.lock().entry((database, name.to_owned())) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => *new.insert(database.answer(name, look_up())?.or_else(number)),
         })
+    }
+
+    /// What a listing calls the group of this name, if this process is in it, and so may give it a file.
+    pub(crate) fn own_group(&self, name: &str) -> Result<Option<String>> {
+        let id = match self.own_groups.lock().entry(name.to_owned()) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => {
+                let (found, ours) = (Database::Groups.answer(name, LocalGroup::named(name))?, getgroups()?);
+                *new.insert(found.map(|it| it.id).filter(|&id| id == getegid().as_raw() || ours.contains(&id.into())))
+            }
+        };
+        id.map(|id| self.group_name(id)).transpose()
     }
 
     /// The names for which `id` has found nothing.

@@ -1,7 +1,7 @@
 //! What a listing tells of each name.
 
 use pactfs_types::InodeId;
-use pactfs_types::acl::Acls;
+use pactfs_types::acl::{Acls, Permissions};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,15 @@ pub struct Storage {
 }
 
 impl Facts {
+    pub fn permissions(&self) -> Permissions<'_> {
+        Permissions { owner: &self.owner, group: &self.group, mode: self.mode, acls: &self.acls }
+    }
+
+    /// Whether another group in place of its own could change anybody's rights.
+    pub fn has_groups_rights(&self) -> bool {
+        self.acls.extend_mode() || self.mode >> 3 & 0o7 != self.mode & 0o7
+    }
+
     /// For a file this goes by size and time, which do not prove that the bytes are the same.
     pub fn looks_like(&self, other: &Self) -> bool {
         let may_have_same_bytes = self.kind != Kind::File || (self.size, self.mtime_ns) == (other.size, other.mtime_ns);

@@ -53,8 +53,7 @@ pub fn stamp_by(user: &User, original: &Facts) -> CopyAttributes {
 /// group makes a difference to somebody's rights: another could then let in people whom the original keeps out.
 fn inheriting_stamp(user: &User, original: &Facts) -> CopyAttributes {
     let mut stamp = stamp_by(user, original);
-    let has_groups_rights = original.acls.extend_mode() || original.mode >> 3 & 0o7 != original.mode & 0o7;
-    stamp.group = stamp.group.filter(|_| has_groups_rights || original.mode & SET_GROUP_ID != 0);
+    stamp.group = stamp.group.filter(|_| original.has_groups_rights() || original.mode & SET_GROUP_ID != 0);
     stamp.mode |= if original.kind == Kind::Dir { SET_GROUP_ID } else { 0 };
     stamp
 }
@@ -123,7 +122,18 @@ impl DestinationTree for StoredDestination {
 
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()> {
         let small_files = self.small_files_among(folder, &tasks).await?;
-        self.counted(self.commit(folder, &tasks, &small_files)).await
+        // A file from a snapshot costs a row for each of its extents, which no listing shows.
+        let (mut left, mut at_once) = (&tasks[..], tasks.len());
+        while !left.is_empty() {
+            let (some, rest) = left.split_at(at_once.min(left.len()));
+            match self.counted(self.commit(folder, some, &small_files)).await {
+                Err(error) if some.len() > 1 && error.downcast_ref().is_some_and(Error::is_too_large) => {
+                    at_once = some.len() / 2
+                }
+                done => done.map(|()| left = rest)?,
+            }
+        }
+        Ok(())
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {

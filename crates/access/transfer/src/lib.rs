@@ -45,7 +45,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pactfs_client::{Client, Files};
 use pactfs_types::op::{Detail, Kind, Op, SYSTEM_FOLDER, Stat, XattrChange};
@@ -61,6 +61,7 @@ use crate::local::LocalTree;
 use crate::mirror::mirror;
 pub use crate::mirror::{Tally, Unchanged};
 use crate::outbound::LocalDestination;
+pub use crate::staging::claim_private_folder;
 use crate::staging::{DraftKind, StagedTree};
 use crate::storage::{floor_in, given_since, if_seen};
 use crate::stored::{StoredTree, facts};
@@ -104,8 +105,9 @@ pub async fn import(
         return staging.finish(rest).await;
     }
     let update = Update::new(&inbound, &local.canonicalize()?.to_string_lossy()).await?;
-    if update.has_draft_outside() {
-        room::check_room(&source, &inbound.tree).await?;
+    // A quota counts a draft in the tree already, and we cannot tell how much of the update that is.
+    if update.has_draft_outside() || !update.has_earlier_draft().await? {
+        room::check_room(&source, &inbound.tree, !update.has_draft_outside()).await?;
     }
     match mirror(&source, &update, false, unchanged, progress).await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
@@ -250,6 +252,7 @@ pub async fn export(
             filesystems: Default::default(),
             fence: fence.clone(),
             has_met_another: Default::default(),
+            left_out: Default::default(),
             has_changed: has_changed.clone(),
         };
         let source = WithKeptFiles::new(source, top.inode == InodeId::ROOT).await?;
@@ -258,6 +261,9 @@ pub async fn export(
             mirror(&source, &outbound, false, unchanged, progress).await?;
         }
         outbound.sync().with_context(|| format!("cannot sync {}", local.display()))?;
+        if let Some(file) = outbound.left_out.into_inner() {
+            bail!("all is copied but {file}, since an export needs that name for itself; rename it");
+        }
         anyhow::Ok(Tally { unknown_owners: tree.accounts.unknown(), ..tally })
     };
     let mut copied = pass().await;

@@ -113,9 +113,19 @@ impl LocalTree {
             let (name, facts) = describe().with_context(|| self.shown(&join(path, &name.to_string_lossy())))?;
             entries.push(name, facts);
         }
-        let mut itself = self.facts(&fstat(&folder)?, None)?;
-        (itself.mode, itself.acls) = self.accounts.acls_of(&folder, Kind::Dir, itself.mode)?;
-        Ok(Listing { itself, entries })
+        Ok(Listing { itself: self.facts_of_open(&folder)?, entries })
+    }
+
+    /// What is at this path now, but for a link's target.
+    pub fn look_at(&self, path: &str) -> Result<Facts> {
+        let (folder, name) = (self.reach_folder(split(path).0)?, if path.is_empty() { "." } else { split(path).1 });
+        self.facts_of_open(&openat(folder, name, CAUTIOUS | OFlags::PATH, Mode::empty())?)
+    }
+
+    fn facts_of_open(&self, opened: &OwnedFd) -> Result<Facts> {
+        let mut facts = self.facts(&fstat(opened)?, None)?;
+        (facts.mode, facts.acls) = self.accounts.acls_of(opened, facts.kind, facts.mode)?;
+        Ok(facts)
     }
 
     /// But for its ACLs.

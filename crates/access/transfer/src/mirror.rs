@@ -2,6 +2,9 @@
 //!
 //! Folders are stamped last, from the bottom up: filling one changes its time, and its mode might keep us out. So
 //! memory grows with the number of folders and of hard links, but not with that of other files.
+//!
+//! Rights narrow first and widen last. A new folder is private, and an old one loses whatever rights its original lacks
+//! before anything is put in or below it.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -10,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use pactfs_types::drafts::is_draft_folder;
+use pactfs_types::drafts::{is_draft_folder, is_draft_name};
 use pactfs_types::op::Kind;
 use pactfs_types::{Error, ErrorKind};
 use parking_lot::Mutex;
@@ -39,6 +42,9 @@ pub struct Tally {
     /// The folder that was copied into belongs to somebody else, and keeps its own attributes.
     #[serde(skip)]
     pub is_top_left_alone: bool,
+    /// The folder that was copied into has things of its own, and so was not opened as far as its original is.
+    #[serde(skip)]
+    pub is_top_kept_closed: bool,
     /// The drafts in a stored source, which were not copied, by their paths below its top.
     #[serde(skip)]
     pub drafts_left_out: Vec<String>,
@@ -88,6 +94,8 @@ struct MirrorFindings {
     links: Vec<Work>,
     folders: Vec<(Seen, CopyAttributes)>,
     others_folders: Vec<(Seen, CopyAttributes)>,
+    /// Unless it is another's.
+    top: Option<(Seen, CopyAttributes)>,
 }
 
 struct Mirror<'a, S, D> {
@@ -115,10 +123,13 @@ pub async fn mirror(
     mirror.work_off(vec![Work::Compare(TreeFolder::TOP)]).await?;
     let links = std::mem::take(&mut mirror.findings.lock().links);
     mirror.work_off(links).await?;
-    let MirrorFindings { mut tally, mut folders, mut others_folders, .. } = mirror.findings.into_inner();
+    let MirrorFindings { mut tally, mut folders, mut others_folders, top, .. } = mirror.findings.into_inner();
     folders.sort_by_key(|(folder, _)| folder.path.len());
     let delayed = Vec::from_iter(folders.extract_if(.., |(folder, _)| destination.is_delayed(&folder.path)));
     destination.publish(delayed.into_iter().rev().collect()).await?;
+    if destination.has_used_top() && folders.first().is_none_or(|(folder, _)| !folder.path.is_empty()) {
+        folders.splice(..0, top);
+    }
     // Each of these may be refused, which must not leave our own folders closed.
     let mut stamped = Ok(());
     others_folders.sort_by_key(|(folder, _)| folder.path.len());
@@ -178,13 +189,41 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
     async fn list(&self, folder: TreeFolder) -> Result<Box<Comparison>> {
         let in_source = TreeFolder { parent: None, ..folder.clone() };
         let (original, copy) = futures::try_join!(self.source.list(&in_source), self.destination.list(&folder))?;
+        let (folder, mut stamp) =
+            (Seen { path: folder.path, id: copy.itself.id }, self.destination.stamp_for(&original.itself)?);
+        if folder.path.is_empty() && !self.is_draft && !self.destination.is_anothers(&copy.itself) {
+            stamp = self.stamp_for_top(stamp, &copy.itself).await?;
+            self.findings.lock().top = Some((folder.clone(), stamp.clone()));
+        }
         Ok(Box::new(Comparison {
-            folder: Seen { path: folder.path, id: copy.itself.id },
-            stamp: self.destination.stamp_for(&original.itself)?,
+            folder,
+            stamp,
             copy: copy.itself,
             will_be_stamped: false,
             names: Windows::new(original.entries, copy.entries)?,
         }))
+    }
+
+    /// A top that has things of its own is no mere copy of the original, as when the user has named the folder to copy into.
+    /// Its rights guard those things, so they are never widened.
+    async fn stamp_for_top(&self, stamp: CopyAttributes, top: &Facts) -> Result<CopyAttributes> {
+        if !stamp.permissions_on(top).exceeds(top.permissions()) {
+            return Ok(stamp);
+        }
+        let (original, copy) =
+            (self.source.list(&TreeFolder::TOP).await?, self.destination.list(&TreeFolder::TOP).await?);
+        let (mut names, mut own_name) = (Windows::new(original.entries, copy.entries)?, None);
+        while own_name.is_none() && !names.is_empty() {
+            let [originals, copies] = names.next()?;
+            own_name = copies.into_keys().find(|name| !originals.contains_key(name) && !is_draft_name(name));
+        }
+        if own_name.is_none() && (stamp.acls.extend_mode() || !top.acls.extend_mode()) {
+            return Ok(stamp);
+        }
+        self.destination.check_may_keep_top_closed(own_name.as_deref())?;
+        self.findings.lock().tally.is_top_kept_closed = true;
+        let (mode, acls) = top.permissions().within(stamp.permissions_on(top));
+        Ok(CopyAttributes { mode, acls, owner: None, group: None, ..stamp })
     }
 
     /// Takes the next window of names.
@@ -235,10 +274,15 @@ impl<S: SourceTree, D: DestinationTree> Mirror<'_, S, D> {
         if needs_stamp && !self.destination.prepare_to_change(&folder.path).await? {
             (tasks, needs_stamp) = (Vec::new(), false);
         }
-        if !tasks.is_empty() && copy.mode & OWNERS_RIGHTS != OWNERS_RIGHTS && !self.destination.is_anothers(copy) {
-            copy.mode |= OWNERS_RIGHTS;
-            let opened = CopyAttributes::new(copy, false, false);
-            self.destination.stamp_folders(vec![(folder.clone(), opened)]).await?;
+        if needs_stamp && !self.destination.is_anothers(copy) {
+            let (mut mode, acls) = copy.permissions().within(stamp.permissions_on(copy));
+            // Moving a folder out of a draft takes the right to write to it.
+            mode |= if is_draft || !tasks.is_empty() { OWNERS_RIGHTS } else { 0 };
+            if (mode, &acls) != (copy.mode, &copy.acls) {
+                (copy.mode, copy.acls) = (mode, acls);
+                let meanwhile = CopyAttributes::new(copy, false, false);
+                self.destination.stamp_folders(vec![(folder.clone(), meanwhile)]).await?;
+            }
         }
         // The copies may need the room that these take.
         for removals in in_batches(tasks.extract_if(.., |task| matches!(task.deed, Deed::Remove)), |_| 0) {

@@ -44,6 +44,8 @@ pub struct LocalDestination {
     pub fence: Arc<Fence>,
     /// Whether a listing had another export's token or draft. That export may have written there after the listing.
     pub has_met_another: AtomicBool,
+    /// An original that was not copied, since a token has its name.
+    pub left_out: Mutex<Option<String>>,
     /// Whether a name of the copy has been made, replaced or stamped.
     pub has_changed: Arc<AtomicBool>,
 }
@@ -63,7 +65,10 @@ impl DestinationTree for LocalDestination {
     fn stamp_for(&self, original: &Facts) -> Result<CopyAttributes> {
         let keeps = |database, name| anyhow::Ok(self.keeps_owners && self.tree.accounts.id(database, name)?.is_some());
         let keeps_owner = keeps(Database::Users, &original.owner)?;
-        let stamp = CopyAttributes::new(original, keeps_owner, keeps(Database::Groups, &original.group)?);
+        let mut stamp = CopyAttributes::new(original, keeps_owner, keeps(Database::Groups, &original.group)?);
+        if !self.keeps_owners && original.has_groups_rights() {
+            stamp.group = self.tree.accounts.own_group(&original.group)?;
+        }
         let (mode, acls) = self.tree.accounts.known_part(stamp.mode, &stamp.acls)?;
         Ok(CopyAttributes { mode, acls, ..stamp }.below(&self.acls_above, original.kind))
     }
@@ -95,7 +100,11 @@ impl DestinationTree for LocalDestination {
     }
 
     async fn perform(&self, folder: &Seen, mut tasks: Vec<NameChange>) -> Result<()> {
-        tasks.retain(|task| !self.fence.may_stay(&folder.path, &task.name));
+        for task in tasks.extract_if(.., |task| self.fence.may_stay(&folder.path, &task.name)) {
+            if !matches!(task.deed, Deed::Remove) {
+                *self.left_out.lock() = Some(self.source.path(&join(&folder.path, &task.name))?.to_string());
+            }
+        }
         // The file may be in a folder that is left for the next pass.
         tasks.retain(|task| !(matches!(task.deed, Deed::Link(..)) && self.fence.has_grown()));
         self.has_met_another.fetch_or(tasks.iter().any(|task| matches!(task.deed, Deed::Remove)), Ordering::Relaxed);
@@ -225,10 +234,17 @@ fn perform_one(
 /// The folder's owner may put a link in the name's place at any time, so all is done through one descriptor.
 fn set_stamp(tree: &LocalTree, folder: &OwnedFd, name: &str, kind: Kind, stamp: &CopyAttributes) -> Result<()> {
     let it = fs::openat(folder, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
-    let is_link = FileType::from_raw_mode(fs::fstat(&it)?.st_mode) == FileType::Symlink;
+    // Older kernels set no time or mode through such a descriptor itself.
+    let (before, itself) = (fs::fstat(&it)?, format!("/proc/self/fd/{}", it.as_raw_fd()));
+    let is_link = FileType::from_raw_mode(before.st_mode) == FileType::Symlink;
     anyhow::ensure!(is_link == (kind == Kind::Symlink), "it was replaced meanwhile");
     let id = |database, name: &Option<String>| name.as_ref().map_or(Ok(None), |it| tree.accounts.id(database, it));
     let (owner, group) = (id(Database::Users, &stamp.owner)?, id(Database::Groups, &stamp.group)?);
+    // The new group must not have the old one's rights meanwhile.
+    let group = group.filter(|&group| group != before.st_gid);
+    if !is_link && before.st_mode & 0o077 != 0 && group.is_some() {
+        fs::chmod(&itself, Mode::from_raw_mode(before.st_mode & 0o700))?;
+    }
     if owner.or(group).is_some() {
         fs::chownat(&it, "", owner.map(Uid::from_raw), group.map(Gid::from_raw), AtFlags::EMPTY_PATH)?;
     }
@@ -240,8 +256,6 @@ fn set_stamp(tree: &LocalTree, folder: &OwnedFd, name: &str, kind: Kind, stamp: 
             tv_nsec: stamp.mtime_ns.rem_euclid(SECOND_NS),
         },
     };
-    // Older kernels set neither of these through such a descriptor itself.
-    let itself = format!("/proc/self/fd/{}", it.as_raw_fd());
     fs::utimensat(fs::CWD, &itself, &times, AtFlags::empty())?;
     if !is_link {
         tree.accounts.set_mode_and_acls(&it, kind, stamp.mode, &stamp.acls)?;

@@ -1,6 +1,6 @@
 //! Refusing an update that a folder's quota will not take, before any byte is sent.
 //!
-//! An update's [draft](crate::update) lies beside its tree. So a quota on the tree, or within it, would first meet the new files
+//! An update's [draft](crate::update) usually lies beside its tree. So a quota on the tree, or within it, would first meet the new files
 //! in the commit that shows them. We add up from listings what that commit will add. This only advises: the commit decides.
 
 use anyhow::Result;
@@ -17,14 +17,15 @@ use crate::tree::{SourceTree, TreeFolder, join};
 
 const FOLDERS_AT_ONCE: usize = 16;
 
-pub async fn check_room(source: &LocalTree, tree: &StoredTree) -> Result<()> {
+/// `holds_draft` if the draft lies in the top. Its quota must then take the new files beside those that they replace.
+pub async fn check_room(source: &LocalTree, tree: &StoredTree, holds_draft: bool) -> Result<()> {
     // It is refused before an upgrade is finalized, when there are none.
     let answer = tree.files.run(vec![Op::ListFolderQuotas]).await.ok().and_then(|mut answers| answers.pop());
     let Some(Answer::FolderQuotas(reports)) = answer else { return Ok(()) };
     for FolderQuotaReport { path, quota, usage, .. } in reports {
         let Some(below) = path.below(&tree.top) else { continue };
         // The source may lack this folder. The import itself reports any other failure.
-        let Ok([bytes, files]) = growth(source, tree, below).await else { continue };
+        let Ok([bytes, files]) = growth(source, tree, below, holds_draft && below.is_empty()).await else { continue };
         for (unit, limit, has, more) in
             [("bytes", quota.bytes, usage.bytes, bytes), ("files", quota.files, usage.files.into(), files)]
         {
@@ -40,7 +41,7 @@ pub async fn check_room(source: &LocalTree, tree: &StoredTree) -> Result<()> {
 }
 
 /// The bytes and the names that the update adds below `top`.
-async fn growth(source: &LocalTree, tree: &StoredTree, top: &str) -> Result<[i128; 2]> {
+async fn growth(source: &LocalTree, tree: &StoredTree, top: &str, keeps_replaced: bool) -> Result<[i128; 2]> {
     let list = async |path: String, has_copy: bool| {
         let folder = TreeFolder { path, parent: None };
         let copies = if has_copy { tree.list(&folder).await?.entries } else { Entries::default() };
@@ -58,7 +59,7 @@ async fn growth(source: &LocalTree, tree: &StoredTree, top: &str) -> Result<[i12
         while !names.is_empty() {
             let [originals, copies] = names.next()?;
             for (name, original) in originals {
-                let copy = copies.get(&name);
+                let copy = copies.get(&name).filter(|copy| !keeps_replaced || copy.looks_like(&original));
                 bytes += i128::from(original.size) - copy.map_or(0, |copy| i128::from(copy.size));
                 files += i128::from(copy.is_none());
                 let has_copy = copy.is_some_and(|copy| copy.kind == Kind::Dir);

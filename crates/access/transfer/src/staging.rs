@@ -8,7 +8,7 @@
 use anyhow::{Context, Result};
 use pactfs_client::Files;
 use pactfs_types::drafts::{DRAFT_DIGITS, DRAFT_PREFIX};
-use pactfs_types::op::{AttributeChange, Detail, Kind, Op, Removal};
+use pactfs_types::op::{AttributeChange, Detail, Fields, Kind, Op, Removal};
 use pactfs_types::{Error, FsPath, User};
 
 pub const PRIVATE: u16 = 0o700;
@@ -85,9 +85,7 @@ impl StagedTree {
                 }
             }
             files.run(vec![mkdir(&parent, None), mkdir(folder, Some(PRIVATE))]).await?;
-            // Where others may write, they could have taken the name first.
-            let stat = files.lstat(folder).await?;
-            if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
+            if !claim_private_folder(&files, folder, user).await? {
                 return Ok(None);
             }
             let earlier = files.list(folder, Detail::Names).await?.pop();
@@ -95,7 +93,10 @@ impl StagedTree {
             let draft = folder.join(&found.new_name())?;
             match earlier {
                 Some(earlier) => files.rename(&folder.join(&earlier.name)?, &draft).await?,
-                None => drop(files.run(vec![mkdir(&draft, Some(PRIVATE))]).await?),
+                None => {
+                    files.run(vec![mkdir(&draft, Some(PRIVATE))]).await?;
+                    open_to_owner(&files, &draft, user).await?;
+                }
             }
             Ok(Some((draft, found)))
         };
@@ -137,6 +138,30 @@ impl StagedTree {
         discard(&self.files, self.draft).await?;
         Ok(self.files.run(vec![Op::Remove { path: self.folder, what: Removal::EmptyFolder }]).await.map(drop)?)
     }
+}
+
+/// Whether a draft's folder, which has just been made unless it existed, is the user's alone. Where others may write, they
+/// could have taken the name first.
+pub async fn claim_private_folder(files: &Files, folder: &FsPath, user: &User) -> Result<bool, Error> {
+    let stat = files.lstat(folder).await?;
+    let is_private = (stat.kind, &stat.owner, stat.mode & 0o077) == (Kind::Dir, &user.name, 0);
+    if is_private && stat.mode & PRIVATE != PRIVATE {
+        open_to_owner(files, folder, user).await?;
+    }
+    Ok(is_private)
+}
+
+/// Gives the user all rights to a folder, if it is theirs. A new one may lack some, by the default ACL of the folder above.
+pub async fn open_to_owner(files: &Files, folder: &FsPath, user: &User) -> Result<(), Error> {
+    let open = async |files: Files| {
+        let stat = files.stat_fields(folder, false, Fields::Basic).await?;
+        if stat.kind == Kind::Dir && stat.owner == user.name && stat.mode & PRIVATE != PRIVATE {
+            let change = AttributeChange { mode: Some(stat.mode | PRIVATE), of_link: true, ..Default::default() };
+            files.run(vec![Op::SetAttributes { path: folder.clone(), change }]).await?;
+        }
+        Ok(())
+    };
+    files.atomically(open).await
 }
 
 pub fn private_folder_name(user: &User, key: &str) -> String {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use pactfs_client::Files;
 use pactfs_types::FsPath;
-use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, Stat};
+use pactfs_types::op::{Answer, Detail, Kind, Op, PAGE_MAX, REMOVED_FOLDER, SYSTEM_FOLDER, Stat};
 use parking_lot::RwLock;
 
 use crate::facts::{Facts, FileId, Storage};
@@ -56,6 +56,8 @@ impl SourceTree for StoredTree {
         let (path, mut entries, mut after) = (self.path(&folder.path)?, Entries::default(), None);
         let parent = folder.parent.map(|id| self.expect(split(&folder.path).0, id)).transpose()?;
         let stat = Op::Stat { path: path.clone(), follow: false };
+        // A name that a job has kept does not count among its file's links.
+        let is_kept = path.names().take(2).eq([SYSTEM_FOLDER, REMOVED_FOLDER]);
         loop {
             let list = Op::List { path: path.clone(), after, limit: PAGE_MAX, detail: Detail::Stats };
             let mut answers = self.files.run(parent.iter().cloned().chain([stat.clone(), list]).collect()).await?;
@@ -66,7 +68,9 @@ impl SourceTree for StoredTree {
             after = page.entries.last().map(|last| last.name.clone());
             for entry in page.entries {
                 let Some(stat) = entry.stat else { bail!("you may not look into {path}") };
-                entries.push(entry.name, facts(stat));
+                let found = facts(stat);
+                entries
+                    .push(entry.name, Facts { may_have_other_names: found.may_have_other_names || is_kept, ..found });
             }
             if !page.more {
                 return Ok(Listing { itself: facts(itself), entries });

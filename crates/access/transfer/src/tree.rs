@@ -1,7 +1,7 @@
 //! The interface between the comparison and the two kinds of tree.
 
 use anyhow::Result;
-use pactfs_types::acl::Acls;
+use pactfs_types::acl::{Acls, Permissions};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::Kind;
 
@@ -39,6 +39,12 @@ impl CopyAttributes {
     pub fn below(self, above: &Acls, kind: Kind) -> Self {
         let (mode, acls) = above.of_copy(kind, self.mode, &self.acls);
         Self { mode, acls, ..self }
+    }
+
+    /// Those that `copy` would have with it.
+    pub fn permissions_on<'a>(&'a self, copy: &'a Facts) -> Permissions<'a> {
+        let group = self.group.as_deref().unwrap_or(&copy.group);
+        Permissions { owner: &copy.owner, group, mode: self.mode, acls: &self.acls }
     }
 
     pub fn is_on(&self, copy: &Facts) -> bool {
@@ -152,6 +158,15 @@ pub trait DestinationTree {
     /// Whether the folder may be changed now. If not, the caller of the walk must make another.
     async fn prepare_to_change(&self, _folder: &str) -> Result<bool> {
         Ok(true)
+    }
+    /// Called before any change, if its original's rights would open the top, which has something of its own: that name, or else
+    /// an ACL. Unless this fails, the top keeps its rights.
+    fn check_may_keep_top_closed(&self, _own_name: Option<&str>) -> Result<()> {
+        Ok(())
+    }
+    /// Whether it has changed the top's time or mode for purposes of its own.
+    fn has_used_top(&self) -> bool {
+        false
     }
     /// Each file must appear whole and stamped, or not at all.
     async fn perform(&self, folder: &Seen, tasks: Vec<NameChange>) -> Result<()>;

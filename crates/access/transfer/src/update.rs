@@ -10,22 +10,22 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use pactfs_client::Files;
-use pactfs_types::op::{Answer, Kind, Op, Removal, Rights};
+use pactfs_types::op::{Answer, Fields, Kind, Op, Removal, Rights};
 use pactfs_types::{Error, ErrorKind, FsPath};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::facts::Facts;
-use crate::inbound::{StoredDestination, attribute_change};
+use crate::inbound::{Origin, StoredDestination, attribute_change};
 use crate::listing::Listing;
-use crate::staging::{PRIVATE, StagedTree, private_folder_name};
+use crate::staging::{PRIVATE, StagedTree, open_to_owner, private_folder_name};
 use crate::stored::facts;
 use crate::tree::{CopyAttributes, Deed, DestinationTree, Lookalike, NameChange, Seen, TreeFolder, join, split};
 
 /// A larger update takes several transactions: new folders first, and then the rest in the order of their times.
-const NAMES_PER_TRANSACTION: usize = 50_000;
+const NAMES_PER_TRANSACTION: usize = 200_000;
 const NAMES_PER_STEP: usize = 256;
 
 pub struct Update<'a> {
@@ -75,6 +75,11 @@ impl<'a> Update<'a> {
         self.folder.below(&self.stored.tree.top).is_none()
     }
 
+    /// Whether an earlier run has left a draft.
+    pub async fn has_earlier_draft(&self) -> Result<bool> {
+        Ok(self.stored.tree.files.exists(&self.folder).await?)
+    }
+
     /// Where its draft is, if it has one.
     pub fn draft_folder(&self) -> Option<&FsPath> {
         self.draft.get().map(|draft| &draft.folder)
@@ -82,7 +87,13 @@ impl<'a> Update<'a> {
 
     /// Claims the draft once, which stops any earlier run that is still using it.
     async fn draft(&self) -> Result<&StagedTree> {
-        let claim = || StagedTree::claim_in(&self.stored.tree.files, self.folder.clone(), &self.stored.user);
+        let (tree, user) = (&self.stored.tree, &self.stored.user);
+        let claim = async || {
+            if !self.has_draft_outside() {
+                open_to_owner(&tree.files, &tree.top, user).await?;
+            }
+            StagedTree::claim_in(&tree.files, self.folder.clone(), user).await
+        };
         self.draft.get_or_try_init(claim).await
     }
 
@@ -92,9 +103,13 @@ impl<'a> Update<'a> {
             let name = private_folder_name(&self.stored.user, &format!("/stand-in/{}", folder.path));
             let (from, to) = (tree.path(&folder.path)?.join(&name)?, self.draft().await?.draft.join(&name)?);
             if !tree.files.exists(&to).await? {
-                let make = Op::Mkdir { path: from.clone(), parents: false, mode: Some(PRIVATE) };
-                let moving = Op::Rename { from, to: to.clone(), replace: false };
-                tree.files.run(vec![tree.expect(&folder.path, folder.id)?, make, moving]).await?;
+                let make = async |files: Files| {
+                    let make = Op::Mkdir { path: from.clone(), parents: false, mode: Some(PRIVATE) };
+                    files.run(vec![tree.expect(&folder.path, folder.id)?, make]).await?;
+                    open_to_owner(&files, &from, &self.stored.user).await?;
+                    files.run(vec![Op::Rename { from: from.clone(), to: to.clone(), replace: false }]).await
+                };
+                tree.files.atomically(make).await?;
             }
             anyhow::Ok(to)
         };
@@ -134,6 +149,34 @@ impl<'a> Update<'a> {
         Ok(left)
     }
 
+    /// Sets attributes in the tree itself. They come from listings of any age, and a later import may have closed the copy since.
+    /// So one transaction reads the copy's rights, and widens them only as far as the original is open after that.
+    async fn stamp_in_place(&self, stamps: Vec<(Seen, CopyAttributes)>) -> Result<()> {
+        let Origin::Local(local) = &self.stored.origin else { bail!("only an import updates a tree") };
+        let tree = &self.stored.tree;
+        let stamp_all = async |files: Files| {
+            let (mut looks, mut step) = (Vec::new(), Vec::new());
+            for (Seen { path, id }, _) in &stamps {
+                let stat = Op::StatFields { path: tree.path(path)?, follow: false, fields: Fields::Basic };
+                looks.extend([tree.expect(path, *id)?, stat]);
+            }
+            let answers = files.run(looks).await?.into_iter();
+            let copies = answers.filter_map(|it| if let Answer::Stat(stat) = it { Some(facts(stat)) } else { None });
+            for ((Seen { path, id }, mut stamp), copy) in stamps.iter().cloned().zip(copies) {
+                if stamp.permissions_on(&copy).exceeds(copy.permissions()) {
+                    let below = path.clone();
+                    let now = local.with(move |local| local.look_at(&below)).await.map(|it| self.stored.stamp(&it));
+                    let limit = now.as_ref().map_or(copy.permissions(), |now| now.permissions_on(&copy));
+                    (stamp.mode, stamp.acls) = stamp.permissions_on(&copy).within(limit);
+                }
+                let set = Op::SetAttributes { path: tree.path(&path)?, change: attribute_change(stamp) };
+                step.extend([tree.expect(&path, id)?, set]);
+            }
+            files.run(step).await
+        };
+        self.stored.counted(tree.files.atomically(stamp_all)).await.map(drop)
+    }
+
     /// A folder gets its attributes only now, since moving it takes the right to write to it.
     fn moving(&self, delayed: &DelayedName, stamps: &BTreeMap<String, CopyAttributes>) -> Result<Vec<Op>> {
         let (tree, DelayedName { folder, name, replaces, .. }) = (&self.stored.tree, delayed);
@@ -167,6 +210,19 @@ impl DestinationTree for Update<'_> {
         self.stored.have_same_bytes(folder, files).await
     }
 
+    fn check_may_keep_top_closed(&self, own_name: Option<&str>) -> Result<()> {
+        let (top, own) = (self.stored.tree.top.clone().without_final_slash(), own_name.unwrap_or("an ACL"));
+        bail!(
+            "{top} has {own}, which the local folder lacks, and would get that folder's wider rights. Nothing was changed. \
+             To copy into it, give the new folder's whole name, as in {}/NAME. To update it, first give both folders the same mode and ACL",
+            top.as_str().trim_end_matches('/')
+        )
+    }
+
+    fn has_used_top(&self) -> bool {
+        self.draft.initialized() && !self.has_draft_outside()
+    }
+
     /// What looks like a draft in the tree may be somebody's own. Ours goes at the end.
     async fn sweep(&self, _: String) -> Result<()> {
         Ok(())
@@ -177,8 +233,15 @@ impl DestinationTree for Update<'_> {
             return self.stored.perform_in_draft(folder, tasks).await;
         }
         let new = Vec::from_iter(tasks.extract_if(.., |task| matches!(task.deed, Deed::Copy(_) | Deed::Link(..))));
-        if !tasks.is_empty() {
-            self.stored.perform(folder, tasks).await?;
+        // An update removes nothing.
+        let restamps = Vec::from_iter(tasks.into_iter().filter_map(|task| match task.deed {
+            Deed::Restamp(original, id) => {
+                Some((Seen { path: join(&folder.path, &task.name), id }, self.stored.stamp(&original)))
+            }
+            _ => None,
+        }));
+        if !restamps.is_empty() {
+            self.stamp_in_place(restamps).await?;
         }
         if new.is_empty() {
             return Ok(());
@@ -225,13 +288,16 @@ impl DestinationTree for Update<'_> {
             }
         }
         // A killed run's draft goes too, even if this run had no use for it.
-        if self.draft.initialized() || self.stored.tree.files.exists(&self.folder).await? {
+        if self.draft.initialized() || self.has_earlier_draft().await? {
             self.draft().await?.clone().remove().await?;
         }
         Ok(())
     }
 
     async fn stamp_folders(&self, folders: Vec<(Seen, CopyAttributes)>) -> Result<()> {
-        self.stored.stamp_folders(folders).await
+        match folders.iter().all(|(folder, _)| self.is_delayed(&folder.path)) {
+            true => self.stored.stamp_folders(folders).await,
+            false => self.stamp_in_place(folders).await,
+        }
     }
 }

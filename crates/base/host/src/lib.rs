@@ -16,6 +16,8 @@ mod bulkhead;
 mod connection;
 mod direct;
 mod disk;
+#[expect(unsafe_code, reason = "it reads the C library's groups")]
+mod groups;
 #[expect(unsafe_code, reason = "it starts write-back, asks what is cached, and reads into uninitialised memory")]
 mod local_disk;
 #[expect(unsafe_code, reason = "it calls sysconf")]
@@ -29,6 +31,7 @@ pub use connection::{
 };
 pub use disk::{Disk, DiskSpace, File, FileSpan, PAGE_BYTES, open_durable, replace_file};
 pub use futures::future::BoxFuture;
+pub use groups::LocalGroup;
 pub use local_disk::LocalDisk;
 pub use memory::{memory_bytes, memory_limit_bytes};
 pub use runtime::{Host, Instant, Runtime, Task, TimedOut};

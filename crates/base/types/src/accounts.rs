@@ -14,6 +14,9 @@ pub use crate::identity::check_account_name;
 use crate::ticket::{Claim, Key, Signed};
 use crate::{Error, Identity, KeyGeneration, NodeName, Result, Role, User, wire};
 
+/// The most groups that one user can be in.
+pub const GROUPS_MAX: usize = 1024;
+
 /// A registered user.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {

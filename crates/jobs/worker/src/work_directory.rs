@@ -33,6 +33,8 @@ use std::time::Duration;
 use crate::accounts::Accounts;
 use pactfs_host::Host;
 use pactfs_job_api::submission::{Bundle, EMPTY_FOLDER, folders_of};
+use pactfs_mount::groups_of_task_account;
+use pactfs_types::User;
 use pactfs_types::{Error, check_name};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -190,7 +192,7 @@ impl WorkDirectory {
     }
 
     /// Starts bash in `folder`, with no arguments. A `memory_bytes` of 0 is no limit.
-    pub fn launch(&self, folder: &AttemptFolder, memory_bytes: u64) -> Launch {
+    pub fn launch(&self, folder: &AttemptFolder, user: &User, memory_bytes: u64) -> Launch {
         // One more, so that a single task meets its own limit first, and is told so.
         let processes_max = u64::from(self.limits.processes) * (u64::from(self.slots) + 1);
         Launch {
@@ -204,7 +206,12 @@ impl WorkDirectory {
             served: None,
             batch: None,
             outputs: Vec::new(),
-            account: folder.account.map(|id| TaskAccount { id, name: folder.user.to_string(), processes_max }),
+            account: folder.account.map(|id| TaskAccount {
+                id,
+                name: folder.user.to_string(),
+                groups: groups_of_task_account(user),
+                processes_max,
+            }),
             limits: Limits { memory_bytes: Some(memory_bytes).filter(|&bytes| bytes > 0), ..self.limits },
             cgroups: self.cgroups.clone().map(Into::into),
         }

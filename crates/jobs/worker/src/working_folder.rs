@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use pactfs_job_api::spec::{Glob, glob_parts};
 use pactfs_transfer::LocalAccounts;
 use pactfs_types::Error;
+use pactfs_types::acl::{Acls, Permissions};
 use pactfs_types::op::Kind;
 use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags};
 
@@ -25,7 +26,7 @@ const ENTRIES_MAX: usize = 100_000;
 /// All of its functions block. An error that is the task's fault carries an [`Error`].
 pub(crate) struct WorkingFolder {
     top: OwnedFd,
-    account: Option<u32>,
+    pub account: Option<u32>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -98,6 +99,12 @@ impl WorkingFolder {
         if metadata.is_file() { Ok((file, metadata)) } else { Err(not_storable(path)) }
     }
 
+    /// Whether it has the group that the task's new files get.
+    pub fn has_usual_group(&self, found: &Metadata) -> io::Result<bool> {
+        let own = self.account.unwrap_or_else(|| rustix::process::getegid().as_raw());
+        Ok(found.gid() == own || found.gid() == rustix::fs::fstat(&self.top)?.st_gid)
+    }
+
     /// Whether the folder has anything at this path, which must lead through no link.
     pub fn has(&self, path: &Path) -> bool {
         self.open_below(path, OFlags::PATH).is_ok()
@@ -162,7 +169,10 @@ impl WorkingFolder {
                 // Other tasks may make the same folder, so it cannot be given an ACL afterwards.
                 let read = LocalAccounts::by_number().acls_of(&itself, Kind::Dir, permissions(&found));
                 let (mode, acls) = read.map_err(io::Error::other)?;
-                OutputEntry::Folder { mode: acls.plain_mode(mode) }
+                let is_usual = self.has_usual_group(&found)?;
+                OutputEntry::Folder {
+                    mode: if is_usual { acls.plain_mode(mode) } else { mode_without_group(mode, &acls) },
+                }
             }
             found if found.is_file() => OutputEntry::File { bytes: found.len() },
             found if found.is_symlink() => {
@@ -199,6 +209,11 @@ impl WorkingFolder {
 /// Without the set-id and sticky bits.
 pub(crate) fn permissions(metadata: &Metadata) -> u16 {
     (metadata.mode() & 0o777) as u16
+}
+
+/// For an output whose group cannot be stored.
+pub(crate) fn mode_without_group(mode: u16, acls: &Acls) -> u16 {
+    Permissions { owner: "", group: "", mode, acls }.mode_of_copy(None, &Acls::NONE)
 }
 
 /// While this lasts, one thread of a root process has only an account's rights to files. Only its filesystem ids

@@ -11,13 +11,11 @@
 //! A scheduler shows a warrant too when it publishes a job, so that a revoked submitter's job cannot.
 
 use pactfs_namespace::ReadView;
-use pactfs_types::accounts::check_account_name;
+use pactfs_types::accounts::{GROUPS_MAX, check_account_name};
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::{Error, Format, FsPath, Identity, Role, User, check_name};
 
 use crate::{registry, tokens};
-
-const GROUPS_MAX: usize = 1024;
 
 /// The rights with which `peer` acts. A refusal may rest on a stale `view`, so only a confirmed coordinator may give it.
 pub(crate) fn rights_of(view: ReadView, peer: &Identity, delegation: Option<&Delegation>) -> Result<User, Error> {

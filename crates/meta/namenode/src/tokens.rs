@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use pactfs_host::Instant;
 use pactfs_namespace::{Draft, Key, ReadView, Table};
+use pactfs_types::format::Since;
 use pactfs_types::ticket::{self, Claim};
 use pactfs_types::tokens::{Announcement, Scope, Token, TokenId, TokenInfo};
 use pactfs_types::{Error, Identity, NodeName};
@@ -33,6 +34,9 @@ pub(crate) struct TokenRow {
     pub is_revoked: bool,
     /// The [generation of the history](pactfs_block_manager::settled_generation) in which it was made.
     pub generation: u32,
+    /// A MAC by which the master key that it was made under can be known. It gives no right.
+    #[serde(with = "Since::<9>")]
+    pub seal: Option<[u8; 16]>,
 }
 
 #[derive(Serialize)]
@@ -50,6 +54,15 @@ impl Claim for TokenClaim<'_> {
 impl TokenRow {
     fn mac(&self, id: TokenId, purpose: &'static str, key: &ticket::Key) -> [u8; 16] {
         key.sign(TokenClaim { purpose, id, user: &self.maker.name, created_ms: self.created_ms }).mac
+    }
+
+    pub fn sealed(self, id: TokenId, key: &ticket::Key) -> Self {
+        Self { seal: Some(self.mac(id, "seal", key)), ..self }
+    }
+
+    /// Under another key it must not be described, which would give it a new proof. An unsealed row cannot tell.
+    pub fn is_of_key(&self, id: TokenId, key: &ticket::Key) -> bool {
+        self.seal.is_none_or(|seal| seal == self.mac(id, "seal", key))
     }
 
     pub fn is_proved_by(&self, token: Token, key: &ticket::Key) -> bool {

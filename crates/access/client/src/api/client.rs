@@ -11,7 +11,7 @@ use pactfs_types::coordinator::{Comparison, OpenTransaction, Outcome, Request, R
 use pactfs_types::datanode::DatanodeInfo;
 use pactfs_types::delegation::{Delegation, Warrant};
 use pactfs_types::namenodes::NamenodeChange;
-use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, accounts, block_manager, tokens};
+use pactfs_types::{Error, ErrorKind, FsPath, NodeName, Result, TxnId, User, block_manager, tokens};
 
 use super::backend::{Autocommit, Backend};
 use super::files::Files;
@@ -116,10 +116,8 @@ impl Client {
 
     /// The name and groups with which this client acts now.
     pub async fn whoami(&self) -> Result<User> {
-        match self.request(&Request::Accounts(accounts::Request::WhoAmI(self.login.delegation.clone()))).await? {
-            Response::Accounts(accounts::Response::User(user)) => Ok(user),
-            _ => Err(unexpected()),
-        }
+        self.check_run_lasts().await?;
+        self.login.user().await
     }
 
     pub(super) fn of(login: Arc<Login>) -> Self {

@@ -85,14 +85,14 @@ impl Client {
 }
 
 impl Files {
-    /// Whose rights it has. `None` in a transaction of another process's.
-    pub async fn user(&self) -> Result<Option<User>> {
+    /// Whose rights it has.
+    pub async fn user(&self) -> Result<User> {
         let login = match &self.0 {
             Backend::Autocommit(autocommit) => &autocommit.login,
             Backend::Owned(owner, _) => &owner.login,
-            Backend::Joined(_) => return Ok(None),
+            Backend::Joined(participant) => return participant.user().await,
         };
-        Client::of(login.clone()).whoami().await.map(Some)
+        Client::of(login.clone()).whoami().await
     }
 }
 

@@ -123,7 +123,11 @@ impl ParticipantBudget {
             JoinAction::Run(steps) => steps.iter().map(|step| step.len().max(1)).sum(),
             JoinAction::Apply { ops, .. } => ops.len(),
             JoinAction::Read(ranges) => ranges.len(),
-            JoinAction::Describe | JoinAction::Store { .. } | JoinAction::Flush | JoinAction::Enlist => return Ok(()),
+            JoinAction::WhoAmI
+            | JoinAction::Describe
+            | JoinAction::Store { .. }
+            | JoinAction::Flush
+            | JoinAction::Enlist => return Ok(()),
             JoinAction::Owe(_) | JoinAction::Settle(_) | JoinAction::Append(_) | JoinAction::Doom(_) => return Ok(()),
         };
         let bytes = ops * size_of::<Op>() + wire::encode(action).len();

@@ -71,6 +71,13 @@ impl Participant {
         Ok(BlockRules { block_bytes, may_stream })
     }
 
+    pub async fn user(&self) -> Result<pactfs_types::User> {
+        match self.call(JoinAction::WhoAmI, &[]).await? {
+            (Response::User(user), _) => Ok(user),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// Also says whether it takes streams.
     async fn ask_about_owner(&self) -> Result<(TxnDescription, bool)> {
         let asking = || async {

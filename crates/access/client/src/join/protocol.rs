@@ -71,6 +71,8 @@ pub enum JoinAction {
     Append(StreamPlace),
     /// Since format 5. The transaction must never commit, for this reason.
     Doom(pactfs_types::Error),
+    /// Since format 9. Asks whose rights the transaction has.
+    WhoAmI,
 }
 
 impl JoinAction {
@@ -98,6 +100,8 @@ pub enum Response {
     Piece(Piece),
     /// For each range, how much of the body is its own, whether that is all of it, and of which version it is.
     Portions(Vec<Result<(usize, bool, Option<ReadVersion>)>>),
+    /// Since format 9.
+    User(pactfs_types::User),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

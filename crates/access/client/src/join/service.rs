@@ -176,6 +176,7 @@ impl JoinService {
                 parts.extend(self.may_stream().then(|| Bytes::from_static(&[1])));
                 Response::Description(self.describe())
             }
+            JoinAction::WhoAmI => Response::User(self.txn.login.user().await?),
             JoinAction::Enlist => return Err(Error::invalid("only a process with a connection of its own can enlist")),
             JoinAction::Doom(why) => {
                 _ = self.doom.set(Error { kind: why.kind, message: format!("{:.1000}", why.message), conflict: None });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pactfs_types::coordinator::{Request, Response, Start};
 use pactfs_types::delegation::{Delegation, Warrant};
-use pactfs_types::{Error, Result, SessionId};
+use pactfs_types::{Error, Result, SessionId, User, accounts};
 use parking_lot::Mutex;
 
 use super::driver::{CommitCheck, Driver};
@@ -61,6 +61,13 @@ impl Login {
         };
         let (cluster, plane) = (self.cluster.clone(), self.plane.clone());
         Arc::new(Self { cluster, plane, delegation: Some(Delegation::Job(warrant)), slot })
+    }
+
+    pub async fn user(&self) -> Result<User> {
+        match self.cluster.ask(&Request::Accounts(accounts::Request::WhoAmI(self.delegation.clone()))).await? {
+            Response::Accounts(accounts::Response::User(user)) => Ok(user),
+            _ => Err(unexpected()),
+        }
     }
 
     /// A login for another of the same user's jobs, which shares this one's session.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use fuser::{FileAttr, FileType, INodeNo};
 use nix::unistd::{Gid, Uid};
+use pactfs_types::acl::Acls;
 use pactfs_types::op::{Kind, Stat};
 use pactfs_types::{FsPath, InodeId, TxnId};
 use rustc_hash::FxHashMap;
@@ -96,8 +97,8 @@ impl ViewNodes {
         path: FsPath,
         FoundPath { stat, may_read, .. }: FoundPath,
     ) -> Result<(FileAttr, NodeBody)> {
-        // It shows no ACL, and `cp -p` must not give a mask to a group.
-        let mode = stat.plain_mode();
+        // It shows no group and no ACL, so `cp -p` could give the middle digit to anybody. An overlay's copy keeps the group.
+        let mode = if view.owns_all { stat.plain_mode() } else { stat.permissions().mode_of_copy(None, &Acls::NONE) };
         let is_public = mode & 0o004 != 0 && (stat.mode & 0o111 == 0 || mode & 0o101 == 0o101);
         let content = may_read.then_some((stat.inode, stat.changed_by));
         let uid =

@@ -88,7 +88,7 @@ impl KernelRequests {
                 // Whatever comes with it follows from the truncation.
                 Some(size) => self.set_size(request, &node, handle, size).await,
                 None => {
-                    let Some(change) = self.owner_ids.change(&asked, &self.tree.shown(&node)) else { return Ok(()) };
+                    let Some(change) = self.owner_ids.change(&asked, &self.tree.shown(&node))? else { return Ok(()) };
                     let takes_owner = takes_owner(&asked) || change.owner.is_some() || change.group.is_some();
                     self.set_attributes(request, &node, change, takes_owner).await
                 }

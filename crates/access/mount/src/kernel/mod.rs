@@ -65,11 +65,11 @@ impl KernelRequests {
         let (shown, folder_name_time) = match tree.tenants {
             // One user's lookup must not let another past a folder.
             Tenants::All(_) => (ShownOwners::UnknownAsNobody, Duration::ZERO),
-            Tenants::One(_) if tree.is_transaction => (ShownOwners::AllOurs, usual_time),
-            Tenants::One(_) => (ShownOwners::UnknownAsOurs, usual_time),
+            Tenants::One(_) if tree.is_transaction => (ShownOwners::UserAsOurs, usual_time),
+            Tenants::One(_) => (ShownOwners::UserByName, usual_time),
         };
         Self {
-            owner_ids: OwnerIds::new(shown, tree.usual_group.clone()),
+            owner_ids: OwnerIds::new(shown, tree.user.clone()),
             tree,
             only_account: None,
             folder_name_time,
@@ -79,7 +79,7 @@ impl KernelRequests {
 
     /// The mount's namespace has served other accounts before, and a process of theirs may have kept a way into it.
     pub fn hosted_for(self, account: Option<u32>) -> Self {
-        Self { owner_ids: OwnerIds::all_of(account, self.tree.usual_group.clone()), only_account: account, ..self }
+        Self { owner_ids: OwnerIds::hosted(account, self.tree.user.clone()), only_account: account, ..self }
     }
 
     async fn caller(&self, request: &Call) -> fault::Result<Arc<Tenant>> {

@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use pactfs_client::Client;
+use pactfs_types::FsPath;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::quota::{Quota, QuotaSubject};
 
@@ -16,7 +17,7 @@ use crate::register::{make_witness, pin_name, release, witnesses};
 use crate::stored::catalog::{Catalog, Point, PointDraft, PointTables, manifest_name};
 use crate::stored::objects::{PackId, PointId};
 use crate::stored::rows::name_key;
-use crate::stored::store::Damaged;
+use crate::stored::store::{Damaged, LABEL, TargetAddress};
 use crate::stored::table::PagedTable;
 use crate::upkeep::{check_packs_of, delete_packs, needed_packs, verified_packs};
 
@@ -27,7 +28,7 @@ const DAY_MS: u64 = 86_400_000;
 
 const DISMISSED: &str = "another `backup create` or `backup prune` has dismissed this run; run it again";
 
-/// The snapshot has the folder that the run has just made in its target.
+/// The cluster has what the run has just made in its target.
 #[derive(Debug)]
 pub struct InsideTheCluster;
 
@@ -71,6 +72,7 @@ impl Run<'_> {
         };
         // A draft is of use only to a run that trusts all that it was built on.
         let draft = before.draft.filter(|it| witnesses.contains(&it.run) && it.has_base == base.is_some());
+        self.check_not_on_own_gateway().await?;
         let draft = self.enter(before, draft, warn).await?;
 
         let pin = pin_name(target, id);
@@ -128,6 +130,27 @@ impl Run<'_> {
         let catalog = target.change_catalog(|it| it.publish(id)).await?;
         ensure!(catalog.points.contains(&id), DISMISSED);
         Ok(point)
+    }
+
+    /// A gateway shows a top folder as a bucket. The cluster may also hold a mere copy of the target, so only a new object tells.
+    async fn check_not_on_own_gateway(&self) -> Result<()> {
+        let store = &self.sender.target.store;
+        let TargetAddress::S3 { bucket, prefix, .. } = &store.address else { return Ok(()) };
+        let has = async |name: &str| {
+            let Ok(path) = format!("/{bucket}/{prefix}/{name}").parse::<FsPath>() else { return Ok(false) };
+            match self.client.lstat(&path).await {
+                Err(error) if error.kind.ends_transaction() => Err(error),
+                found => Ok(found.is_ok()),
+            }
+        };
+        if has(LABEL).await? {
+            let probe = format!("probe-{}", self.sender.run);
+            store.put_if_absent(&probe, "probe".into()).await?;
+            let is_inside = has(&probe).await;
+            store.delete(&probe).await?;
+            ensure!(!is_inside?, InsideTheCluster);
+        }
+        Ok(())
     }
 
     /// The run may have waited for its target for any time, so its snapshot may be of another history than it began in.

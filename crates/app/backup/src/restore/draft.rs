@@ -6,8 +6,9 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
+use pactfs_transfer::claim_private_folder;
 use pactfs_types::FsPath;
-use pactfs_types::op::{Detail, Kind, Op};
+use pactfs_types::op::{Detail, Op};
 
 use crate::stored::objects::PointId;
 
@@ -60,9 +61,7 @@ impl<'c> Draft<'c> {
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |txn: Transaction| {
             txn.run(vec![mkdir(&parent, None), mkdir(&folder, Some(PRIVATE))]).await?;
-            // Where others may write, they could have taken the name first.
-            let stat = txn.lstat(&folder).await?;
-            if (stat.kind, &stat.owner, stat.mode & 0o777) != (Kind::Dir, &user.name, PRIVATE) {
+            if !claim_private_folder(&txn, &folder, &user).await? {
                 return Ok(None);
             }
             let stage = Note::parse(&txn.read_note(&folder).await?)

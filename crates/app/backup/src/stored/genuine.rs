@@ -1,11 +1,12 @@
 //! Tells S3's own answers from those of a proxy that stands in front of it.
 //!
 //! The library takes any well-formed page for an empty listing, any 404 for a missing object, and any 200 for a stored one.
-//! So this HTTP layer lets such an answer through only if it has the body that S3 gives it. Any other becomes a failure that
+//! So this HTTP layer lets such an answer through only if it has the body or headers that S3 gives it. Any other becomes a failure that
 //! may pass, and is waited out like an outage.
 
 use async_trait::async_trait;
-use http::{Method, StatusCode};
+use http::header::{CONTENT_TYPE, ETAG};
+use http::{HeaderMap, Method, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
@@ -13,6 +14,8 @@ use object_store::client::{
 
 /// Every error of this layer has these words.
 pub const NOT_GENUINE: &str = "an answer that is not S3's own";
+/// S3's code for a missing bucket, which says nothing of any object.
+pub const NO_BUCKET: &str = "NoSuchBucket";
 
 #[derive(Debug)]
 pub struct GenuineConnector;
@@ -39,8 +42,9 @@ impl HttpService for Genuine {
             _ if status == StatusCode::NOT_FOUND => |body| body.contains("<Code>NoSuch"),
             _ if !status.is_success() => return Ok(response),
             Method::GET if is_listing => is_whole_page,
-            // An object has a checksum of ours.
-            Method::GET => return Ok(response),
+            // Its checksum then decides.
+            Method::GET if are_an_objects(response.headers()) => return Ok(response),
+            Method::GET => |_| false,
             Method::POST => |body| body.contains("<DeleteResult"),
             _ => |body| body.trim().is_empty(),
         };
@@ -51,8 +55,21 @@ impl HttpService for Genuine {
             let why = format!("{NOT_GENUINE} came, perhaps from a proxy: {status}, {:?}", format!("{text:.100}"));
             return Err(HttpError::new_boxed(HttpErrorKind::Decode, why.into()));
         }
+        // The library would take it for a missing object.
+        if status == StatusCode::NOT_FOUND && text.contains(NO_BUCKET) {
+            return Err(HttpError::new_boxed(
+                HttpErrorKind::Unknown,
+                format!("the server has no such bucket ({NO_BUCKET})").into(),
+            ));
+        }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+/// We store no web page. A proxy's may be a file, and so have a tag.
+fn are_an_objects(headers: &HeaderMap) -> bool {
+    let is_page = headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+    !is_page && (headers.contains_key(ETAG) || headers.contains_key("x-amz-request-id"))
 }
 
 /// Whether it is a listing that either is complete or says how to go on. The library would take any other for complete.

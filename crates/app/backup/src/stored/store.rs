@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
-use super::genuine::{GenuineConnector, NOT_GENUINE};
+use super::genuine::{GenuineConnector, NO_BUCKET, NOT_GENUINE};
 
 /// The object that makes a folder or a prefix a target.
 pub const LABEL: &str = "pactfs-backup.json";
@@ -226,6 +226,7 @@ impl Store {
         loop {
             let error = match self.persist_for(patience, &request).await {
                 Ok(read) => return Ok(read),
+                Err(error) if error.to_string().contains(NO_BUCKET) => return Err(error),
                 Err(error) => error,
             };
             let is_label_read = self.is_answering(patience).await;
@@ -542,7 +543,7 @@ fn is_busy(error: &anyhow::Error) -> bool {
 /// The library sorts a listing's errors into no kinds, so those are known by S3's codes.
 fn may_pass(error: &Error) -> bool {
     const LASTING: [&str; 8] = [
-        "NoSuchBucket",
+        NO_BUCKET,
         "AccessDenied",
         "InvalidAccessKeyId",
         "SignatureDoesNotMatch",

@@ -14,8 +14,8 @@ use futures::future::join;
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
 use pactfs_types::metadata_backup::{BACKUP_SNAPSHOT_PREFIX, BackupManifest, BackupRequest, BackupResponse, backup_of};
-use pactfs_types::op::NamedSnapshot;
-use pactfs_types::{Error, ErrorKind};
+use pactfs_types::op::{IfExists, NamedSnapshot, Op, Removal, SYSTEM_FOLDER};
+use pactfs_types::{Error, ErrorKind, FsPath};
 use serde_json::{Value, json};
 
 use super::asking::{UNEXPECTED, require_finalized};
@@ -146,11 +146,20 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
         answer = ahead?;
     }
     partial.as_file().sync_all()?;
+    // Full namenodes may refuse this and yet keep the backup. Its partial file then has to tell.
+    let mark = unfinished_mark(&manifest.snapshot_name())?;
+    let folder_of_marks = Op::Mkdir { path: FsPath::root().join(SYSTEM_FOLDER)?, parents: true, mode: Some(0o755) };
+    _ = client
+        .run(vec![folder_of_marks, Op::Create { path: mark.clone(), if_exists: IfExists::Keep, mode: Some(0o600) }])
+        .await;
     let (kept, partial_path) =
         (ask(client, BackupRequest::Keep { id, manifest: manifest.clone() }).await, partial.path().to_owned());
     let is_unanswered = |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Unknown);
     let finished = match kept {
-        Err(error) if !error.downcast_ref().is_some_and(is_unanswered) => return Err(error),
+        Err(error) if !error.downcast_ref().is_some_and(is_unanswered) => {
+            remove_mark(client, mark).await;
+            return Err(error);
+        }
         kept => kept.and_then(move |_| Ok(writer.finish()?)),
     };
     let named = finished.and_then(|()| {
@@ -165,7 +174,20 @@ async fn write(client: &Client, file: &Path, name: &str) -> Result<BackupManifes
         bail!(Error::unknown(format!("{error:#}; the cluster may list it as {name}@{}", manifest.position)));
     }
     File::open(folder)?.sync_all()?;
+    remove_mark(client, mark).await;
     Ok(manifest)
+}
+
+/// An empty file that the cluster has from before it lists a backup until that backup's file is durable. Files may be moved
+/// away, so only this can tell `prune` that a listed backup may have none.
+fn unfinished_mark(snapshot: &str) -> Result<FsPath, Error> {
+    FsPath::root()
+        .join(&format!("{SYSTEM_FOLDER}/unfinished-backup-{:.16}", blake3::hash(snapshot.as_bytes()).to_hex()))
+}
+
+/// A mark that stays only makes `prune` keep one backup more.
+async fn remove_mark(client: &Client, mark: FsPath) {
+    _ = client.run(vec![Op::Remove { path: mark, what: Removal::File }]).await;
 }
 
 /// Leaves the `keep` newest of the series that the cluster lists, wherever their files are, and also the `keep` newest that
@@ -202,7 +224,8 @@ async fn prune(
         if was_killed || (finished >= keep.get() && !is_whole) {
             doomed.push((name, &snapshot.name));
         }
-        (finished, whole) = (finished + usize::from(!was_killed), whole + usize::from(is_whole));
+        let is_finished = is_whole || !(was_killed || client.exists(&unfinished_mark(&snapshot.name)?).await?);
+        (finished, whole) = (finished + usize::from(is_finished), whole + usize::from(is_whole));
     }
 
     let is_older = |name: &str| is_of_series(name) && *name < *newest.name;
@@ -220,6 +243,7 @@ async fn prune(
     }
     for (_, snapshot) in doomed {
         client.delete_snapshot(snapshot).await?;
+        remove_mark(client, unfinished_mark(snapshot)?).await;
     }
     Ok(())
 }

@@ -99,6 +99,11 @@ fn report(context: &Context, tally: &Tally) -> Result<()> {
     if tally.is_top_left_alone {
         output::note("The folder that you copied into belongs to somebody else, so it keeps its own attributes");
     }
+    if tally.is_top_kept_closed {
+        output::note(
+            "The folder that you copied into has files or an ACL of its own, so it was not opened as far as its original is",
+        );
+    }
     tally.drafts_left_out.iter().for_each(note_draft);
     let Tally { copied, copied_bytes, unchanged, .. } = tally;
     context.announce(tally, || format!("{copied} copied ({}), {unchanged} unchanged", HumanBytes(*copied_bytes)))

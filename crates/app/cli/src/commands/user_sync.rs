@@ -1,7 +1,7 @@
 //! `user sync`: making the registry of users follow one group of this machine's directory, which is read through NSS.
 //!
 //! A directory that is down may answer that it knows nobody. So nothing is changed until all has been read, and a plan that
-//! would revoke many is refused.
+//! would revoke many, or take many out of groups that have vanished, is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CString;
@@ -10,10 +10,11 @@ use std::process::Command;
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use nix::unistd::{Gid, Group, User, getgrouplist};
+use nix::unistd::{Gid, User, getgrouplist};
 use pactfs_client::Client;
+use pactfs_host::LocalGroup;
 use pactfs_types::Error;
-use pactfs_types::accounts::{Account, AccountChange, check_account_name};
+use pactfs_types::accounts::{Account, AccountChange, GROUPS_MAX, check_account_name};
 use serde::Serialize;
 
 use super::registry::{describe_groups, try_change, users};
@@ -39,7 +40,7 @@ pub struct SyncArgs {
     /// Say what would be done, and change nothing
     #[arg(long)]
     dry_run: bool,
-    /// Revoke even more than a tenth of all users
+    /// Go on although the directory seems to be down
     #[arg(long)]
     force: bool,
     /// Let in again those in the group who are revoked. Their old keys stay void
@@ -56,7 +57,12 @@ struct Plan {
     left_revoked: Vec<String>,
     /// Accounts and groups whose names pactfs cannot use.
     skipped: BTreeSet<String>,
+    /// Users who are in more groups than pactfs allows. They join none.
+    in_too_many_groups: Vec<String>,
     unchanged: usize,
+    /// Users who are in a group that the directory no longer has at all.
+    #[serde(skip)]
+    in_vanished_groups: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -69,13 +75,8 @@ impl SyncArgs {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let (accounts, administrator) = (users(client).await?, context.config()?.credentials.identity()?.name);
         let plan = self.plan(&accounts, &administrator)?;
-        let (revoked, good) = (plan.revoked.len(), accounts.values().filter(|it| !it.is_revoked).count());
-        if revoked * 10 > good && !self.force {
-            let why = format!(
-                "this would revoke {revoked} of {good} users, so the directory may be down: {:.300}. If they have left, give \
-                 --force, and name any who are to stay with --keep",
-                output::list(&plan.revoked)
-            );
+        let good = accounts.values().filter(|it| !it.is_revoked).count();
+        if let Some(why) = plan.sign_of_outage(good).filter(|_| !self.force) {
             ensure!(self.dry_run, "nothing was changed, since {why}");
             output::note(format!("pactfs: without --dry-run it is refused, since {why}"));
         }
@@ -88,13 +89,13 @@ impl SyncArgs {
 
     fn plan(&self, accounts: &BTreeMap<String, Account>, administrator: &str) -> Result<Plan> {
         let (mut plan, mut directory) = (Plan::default(), Directory::default());
-        let group = Group::from_name(&self.from_group).context("this machine's group database failed")?;
+        let group = LocalGroup::named(&self.from_group).context("this machine's group database failed")?;
         let group = group.with_context(|| format!("this machine has no group called {}", self.from_group))?;
         // A directory need not list a group's members, so each of our users is asked about too.
-        let names = group.mem.iter().chain(accounts.keys()).cloned().chain(with_first_group(group.gid)?);
+        let names = group.members.iter().chain(accounts.keys()).cloned().chain(further_members(group.id)?);
         for name in BTreeSet::from_iter(names).into_iter().filter(|name| !self.keep.contains(name)) {
             let account = accounts.get(&name);
-            let Some(mut groups) = directory.groups_if_in(&name, group.gid)? else {
+            let Some(mut groups) = directory.groups_if_in(&name, group.id.into())? else {
                 plan.revoked.extend(account.filter(|it| !it.is_revoked).map(|_| name));
                 continue;
             };
@@ -102,7 +103,28 @@ impl SyncArgs {
                 plan.skipped.insert(name);
                 continue;
             }
+            let former = account.filter(|it| !it.is_revoked).map_or(&[][..], |it| &it.groups);
+            if check_account_name(&groups[0]).is_err() {
+                // The next one may be a group that everybody is in, which would then read all that is meant for the first.
+                groups.insert(0, group_of_one(&name));
+            }
             plan.skipped.extend(groups.extract_if(.., |group| check_account_name(group).is_err()));
+            let vanished =
+                directory.vanished(former.iter().filter(|it| !groups.contains(it) && **it != group_of_one(&name)))?;
+            plan.in_vanished_groups.extend((!vanished.is_empty()).then(|| name.clone()));
+            if let Some(first) = former.first().filter(|it| vanished.contains(it) && is_number(&groups[0])) {
+                // Only its name has gone, perhaps for a moment.
+                groups[0].clone_from(first);
+            }
+            if groups.len() > GROUPS_MAX {
+                plan.in_too_many_groups.push(name.clone());
+                if former.is_empty() {
+                    continue;
+                }
+                let first = groups[0].clone();
+                groups.retain(|group| *group == first || former.contains(group));
+                groups.truncate(GROUPS_MAX);
+            }
             match account {
                 Some(account) if account.is_revoked && !self.readmit => plan.left_revoked.push(name),
                 Some(Account { is_revoked: true, .. }) | None => plan.added.push(Member { name, groups }),
@@ -114,7 +136,39 @@ impl SyncArgs {
     }
 }
 
+/// A first group that only this user is in. The user's own name may be that of a shared group.
+fn group_of_one(user: &str) -> String {
+    if user.len() <= 58 {
+        format!("{user}@alone")
+    } else {
+        format!("{:.32}@alone", blake3::hash(user.as_bytes()).to_hex())
+    }
+}
+
+fn is_number(group: &str) -> bool {
+    group.parse::<u32>().is_ok()
+}
+
 impl Plan {
+    fn sign_of_outage(&self, users: usize) -> Option<String> {
+        let (revoked, moved) = (self.revoked.len(), self.in_vanished_groups.len());
+        if revoked * 10 > users {
+            Some(format!(
+                "this would revoke {revoked} of {users} users, so the directory may be down: {:.300}. If they have left, give \
+                 --force, and name any who are to stay with --keep",
+                output::list(&self.revoked)
+            ))
+        } else if moved > 1 && moved * 10 > users {
+            Some(format!(
+                "{moved} of {users} users are in groups that this machine no longer knows, so the directory may be down: \
+                 {:.300}. If those groups have been removed or renamed, give --force",
+                output::list(&self.in_vanished_groups)
+            ))
+        } else {
+            None
+        }
+    }
+
     async fn carry_out(&self, client: &Client, accounts: &BTreeMap<String, Account>) -> Result<()> {
         let admitted =
             self.added.iter().chain(&self.updated).map(|it| (&it.name, AccountChange::Admit(it.groups.clone())));
@@ -142,6 +196,11 @@ impl Plan {
             .chain(self.updated.iter().map(|it| member("update", it)))
             .chain(self.revoked.iter().map(|name| format!("revoke {name}\n")))
             .chain(self.left_revoked.iter().map(|name| format!("leave {name} revoked; --readmit lets them in again\n")))
+            .chain(
+                self.in_too_many_groups
+                    .iter()
+                    .map(|name| format!("add {name} to no group, since a user can be in at most {GROUPS_MAX}\n")),
+            )
             .chain(self.skipped.iter().map(|name| format!("skip {name:?}, which cannot be a name here\n")));
         String::from_iter(lines) + &format!("{} unchanged\n", self.unchanged)
     }
@@ -150,6 +209,7 @@ impl Plan {
 #[derive(Default)]
 struct Directory {
     group_names: BTreeMap<u32, String>,
+    has_group: BTreeMap<String, bool>,
 }
 
 impl Directory {
@@ -169,24 +229,43 @@ impl Directory {
         Ok(Some([first.clone()].into_iter().chain(rest.into_iter().filter(|it| *it != first)).collect()))
     }
 
+    /// Those of these groups that this machine does not know.
+    fn vanished<'a>(&mut self, groups: impl Iterator<Item = &'a String>) -> Result<Vec<&'a String>> {
+        let mut vanished = Vec::new();
+        for name in groups.filter(|name| !is_number(name)) {
+            if !self.has_group.contains_key(name) {
+                let found = LocalGroup::named(name)
+                    .with_context(|| format!("this machine's group database failed to look up {name}"))?;
+                self.has_group.insert(name.clone(), found.is_some());
+            }
+            vanished.extend((!self.has_group[name]).then_some(name));
+        }
+        Ok(vanished)
+    }
+
     /// A group that has no name goes by its number.
     fn name_of(&mut self, id: Gid) -> Result<String> {
         if let Some(name) = self.group_names.get(&id.as_raw()) {
             return Ok(name.clone());
         }
-        let found =
-            Group::from_gid(id).with_context(|| format!("this machine's group database failed to look up {id}"))?;
+        let found = LocalGroup::with_id(id.as_raw())
+            .with_context(|| format!("this machine's group database failed to look up {id}"))?;
         Ok(self.group_names.entry(id.as_raw()).or_insert(found.map_or(id.to_string(), |it| it.name)).clone())
     }
 }
 
-/// A group does not list those whose first group it is.
-fn with_first_group(group: Gid) -> Result<Vec<String>> {
-    let listed = Command::new("getent").arg("passwd").output().context("cannot run getent")?;
-    ensure!(listed.status.success(), "`getent passwd` failed: {}", String::from_utf8_lossy(&listed.stderr));
-    let member = |line: &str| match Vec::from_iter(line.split(':'))[..] {
-        [name, _, _, id, ..] if id.parse() == Ok(group.as_raw()) => Some(name.to_owned()),
-        _ => None,
-    };
-    Ok(String::from_utf8_lossy(&listed.stdout).lines().filter_map(member).collect())
+/// A group does not list those whose first group it is. And a large one may be split over several lines with one number.
+fn further_members(group: u32) -> Result<Vec<String>> {
+    let mut members = Vec::new();
+    for (database, id_field, names_field) in [("passwd", 3, 0), ("group", 2, 3)] {
+        let listed = Command::new("getent").arg(database).output().context("cannot run getent")?;
+        ensure!(listed.status.success(), "`getent {database}` failed: {}", String::from_utf8_lossy(&listed.stderr));
+        for line in String::from_utf8_lossy(&listed.stdout).lines() {
+            let fields = Vec::from_iter(line.split(':'));
+            if fields.len() > 3 && fields[id_field].parse() == Ok(group) {
+                members.extend(fields[names_field].split_terminator(',').map(str::to_owned));
+            }
+        }
+    }
+    Ok(members)
 }

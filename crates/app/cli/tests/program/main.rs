@@ -9,6 +9,7 @@ mod block_life;
 mod caching;
 mod careless;
 mod changing_namenodes;
+mod closed_copies;
 mod coding;
 mod datanode_disks;
 mod documents;

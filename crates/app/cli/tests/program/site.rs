@@ -9,7 +9,8 @@ fn a_link_that_begins_with_the_site_path_leads_to_the_top() {
     let cluster =
         Cluster::with(ClusterShape { site: "/mnt/fs".parse().unwrap(), schedulers: 1, workers: 1, ..small() });
     cluster.put("/ref/genome", b"real\n");
-    cluster.put("/mnt/fs/ref/genome", b"decoy\n");
+    cluster.put("/mnt/decoy/ref/genome", b"decoy\n");
+    cluster.sh("pactfs mv /mnt/decoy /mnt/fs");
     cluster.sh("pactfs ln -s /mnt/fs/ref /by-site; pactfs ln -s /ref /plain");
     assert_eq!(cluster.sh("pactfs cat /by-site/genome /plain/genome /mnt/fs/ref/genome"), "real\nreal\ndecoy\n");
 

@@ -47,3 +47,35 @@ fn users_follow_the_directory_unless_it_seems_to_be_down() {
     assert_eq!(plan("sync --force --json")["revoked"].as_array().unwrap().len(), 13);
     sync("echo > group; sync --force").failed(1, "has no group called staff");
 }
+
+#[test]
+fn an_awkward_user_or_group_opens_nothing_and_stops_nobody_else() {
+    let cluster = Cluster::new();
+    let printed = cluster.sh(&format!(
+        r#"{SYNC}printf '%s:x:%s:%s:::\n' ada 501 601 busy 502 602 sam 503 602 late 504 602 > passwd
+        printf '%s\n' staff:x:600:ada,busy,sam 'smith lab:x:601:' lab:x:602: students:x:603:sam,$(seq -s, -f student%05g 90000) staff:x:600:late > group
+        seq 1000 2100 | sed 's/.*/g&:x:&:busy/' >> group
+        sync --json"#
+    ));
+    let plan: serde_json::Value = serde_json::from_str(&printed).unwrap();
+    let added = [
+        ("ada", ["ada@alone", "staff"].as_slice()),
+        ("late", &["lab", "staff"]),
+        ("sam", &["lab", "staff", "students"]),
+    ];
+    assert_eq!(plan["added"], json!(added.map(|(name, groups)| json!({"name": name, "groups": groups}))));
+    assert_eq!(plan["in_too_many_groups"], json!(["busy"]));
+}
+
+#[test]
+fn a_directory_that_has_lost_its_groups_changes_nothing() {
+    let cluster = Cluster::new();
+    let sync = |script: &str| cluster.try_sh(&format!("{SYNC}{script}"));
+    let accounts = r"printf '%s:x:%s:%s:::\n' ada 501 601 bob 502 601 eve 503 602 > passwd";
+    sync(&format!(r"{accounts}; printf '%s\n' staff:x:600:ada,bob,eve lab:x:601: own:x:602: > group; sync"))
+        .succeeded();
+    let before = cluster.sh("pactfs user list");
+    sync("sed -i /^own/d group; sync").succeeded();
+    sync("sed -i /^lab/d group; sync").failed(1, "3 of 3 users are in groups that this machine no longer knows");
+    assert_eq!(cluster.sh("pactfs user list"), before);
+}

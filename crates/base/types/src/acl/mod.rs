@@ -8,6 +8,7 @@
 //! Whoever judges by a mode alone must use [`Acls::plain_mode`]. Whoever makes a copy that cannot have its original's group and
 //! ACL must use [`Permissions::mode_of_copy`].
 
+mod narrowing;
 mod xattr;
 
 use std::collections::BTreeMap;
@@ -145,6 +146,11 @@ impl Named {
         name
     }
 
+    /// Whether it is a group that no user here can be in, such as `domain guests`.
+    pub fn is_memberless(&self) -> bool {
+        matches!(self, Self::Group(name) if check_account_name(name).is_err())
+    }
+
     /// Whether an ACL can hold this name, and its text can be read back.
     pub fn is_valid(&self) -> bool {
         let name = self.name();
@@ -224,7 +230,7 @@ impl Acl {
         self.retain(|whom| whom.is_valid() && room.next().is_some());
         // Nobody can be in a group such as `domain guests` here, so those whom it kept out would count as anybody else.
         for (whom, rights) in &self.named {
-            if matches!(whom, Named::Group(name) if check_account_name(name).is_err()) {
+            if whom.is_memberless() {
                 self.other &= rights & self.mask.unwrap_or(0o7);
             }
         }

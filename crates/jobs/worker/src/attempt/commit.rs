@@ -258,7 +258,7 @@ impl RunningAttempt {
     /// As [`commit`](Self::commit), for a job with `outputs`: it uploads those first.
     pub(super) async fn commit_with_outputs(&self, mut ran: CommandResults) -> AttemptResult<Win> {
         let (attempt, host) = (self.assignment.attempt, &self.context.host);
-        let mut outputs = Outputs::new(&self.job.client, attempt.job, self.task_name());
+        let mut outputs = Outputs::new(&self.job.client, &self.job.job.user, attempt.job, self.task_name());
         if matches!(&ran.printed, Printed::Part(staged) if staged.bytes > 0) {
             outputs.include(self.job.job.part(attempt.task.index, self.assignment.run.maps));
         }

@@ -64,6 +64,14 @@ enum Prefetched<'a> {
 
 impl Setting<'_> {
     /// The site path, if this program finds the filesystem there.
+    /// Where the task finds its mount, if we serve that. Under an account it could mount for itself only in a user namespace,
+    /// which shows no true owners, groups or ACLs.
+    fn served_at<'a>(&'a self, program: &'a StageProgram) -> Option<&'a Path> {
+        let can_serve = program.mount && self.folder.account.is_some() && self.site_for(program).is_some();
+        let own_choice = self.folder.mount.as_ref().filter(|_| can_serve).map(|mount| &*mount.path);
+        program.mount_at.as_ref().map(Path::new).or(own_choice)
+    }
+
     fn site_for(&self, program: &StageProgram) -> Option<&Path> {
         self.placement.shown_at().filter(|_| program.data || program.mount).map(|site| site.path.as_str().as_ref())
     }
@@ -339,7 +347,7 @@ impl RunningAttempt {
             let supervisor = setting.processes.supervisor_with(setting.site_for(program)).await?;
             let supervisor = supervisor.reporting_disks_to(setting.writeback.clone());
             let run = |supervisor| setting.processes.supervisors.run(supervisor, launch, streams, needed, seen, None);
-            match program.mount_at {
+            match setting.served_at(program) {
                 Some(_) => served_mount::run_on(supervisor, setting.folder, setting.placement, run).await,
                 None => Ok(run(supervisor).await?),
             }
@@ -391,11 +399,11 @@ impl RunningAttempt {
             set("HOME", folder.into());
             set("TMPDIR", folder.into());
         }
-        let served_at = program.mount_at.as_ref().zip(setting.site_for(program));
-        for (name, value) in served_at.iter().flat_map(|(at, _)| mount_variables(&setting.folder.socket, at.as_ref())) {
+        let served_at = setting.served_at(program).zip(setting.site_for(program));
+        for (name, value) in served_at.iter().flat_map(|(at, _)| mount_variables(&setting.folder.socket, at)) {
             set(name, value);
         }
-        let is_wrapped = program.mount && program.mount_at.is_none();
+        let is_wrapped = program.mount && setting.served_at(program).is_none();
         for (name, value) in &self.job.job.spec.env {
             let value = if name == "PATH" { work_directory.path_before(value) } else { value.into() };
             set(&if is_wrapped { withhold(name) } else { name.clone() }, value);
@@ -426,7 +434,7 @@ impl RunningAttempt {
                 .filter(|_| !program.mount)
                 .map(|data| data.path().into()),
             outputs,
-            ..work_directory.launch(setting.folder, attempt.allowance.memory_bytes)
+            ..work_directory.launch(setting.folder, &self.job.job.user, attempt.allowance.memory_bytes)
         }
     }
 }

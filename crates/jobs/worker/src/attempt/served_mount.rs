@@ -1,7 +1,7 @@
-//! A stage's `mount_at`: the worker serves the task's mount, as it does a batch script's.
+//! The worker serves a task's mount, as it does a batch script's, if the stage has `mount_at` or the task has an account.
 //!
-//! With a plain `mount = true` the task mounts for itself, in a user namespace that can show only one group, and at a
-//! folder of the worker's choice. Here it needs neither that namespace nor the right to open `/dev/fuse`.
+//! Any other task mounts for itself. Without root that takes a user namespace, which can show only one owner and one group.
+//! Here it needs neither that namespace nor the right to open `/dev/fuse`.
 
 use std::io;
 

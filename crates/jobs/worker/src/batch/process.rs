@@ -19,6 +19,7 @@ use pactfs_job_api::scripts::{
 };
 use pactfs_job_api::{Counted, ScriptClient};
 use pactfs_mount::{HostedMount, Scope};
+use pactfs_types::User;
 use pactfs_types::site::Site;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
@@ -57,6 +58,7 @@ pub(super) struct PreparedRun {
     pub client: Client,
     pub site: Site,
     pub home: AttemptFolder,
+    user: User,
     pub trouble: Arc<CommandTrouble>,
     pub steps: Arc<Steps>,
     writeback: Arc<WritebackCheck>,
@@ -86,7 +88,8 @@ impl PreparedRun {
             let writeback = watcher.work_directory.watch_writeback(&home.folder.path)?;
             io::Result::Ok((writeback, home, folder.script_folder(id, &content)?))
         });
-        let (folders, site) = tokio::join!(making, client.site());
+        let (folders, site, user) = tokio::join!(making, client.site(), client.whoami());
+        let user = user?;
         let ((writeback, home, (control, script)), site) = (folders?, site?.unwrap_or_default());
         for path in [run.status.spec.folder.clone(), run.status.stdout_path(), run.status.stderr_path()] {
             if let (Some(tenancy), None) = (&home.tenancy, site.within(&path)) {
@@ -117,6 +120,7 @@ impl PreparedRun {
             client,
             site,
             home,
+            user,
             trouble,
             steps,
             writeback,
@@ -168,7 +172,7 @@ impl PreparedRun {
             arguments: ["-c".into()].into_iter().chain(words.iter().map(OsString::from)).collect(),
             environment: self.processes.work_directory.environment.clone(),
             batch: self.launch(logs).batch.map(|batch| BatchStart { folder, ..batch }),
-            ..self.processes.work_directory.launch(&self.home, 0)
+            ..self.processes.work_directory.launch(&self.home, &self.user, 0)
         };
         let (streams, needed) = ([stdin, nothing()?, nothing()?], self.home.tenancy.clone());
         let CommandEnd { exit, .. } =
@@ -217,7 +221,7 @@ impl PreparedRun {
             arguments,
             environment,
             batch: Some(batch),
-            ..self.processes.work_directory.launch(&self.home, memory_bytes)
+            ..self.processes.work_directory.launch(&self.home, &self.user, memory_bytes)
         }
     }
 

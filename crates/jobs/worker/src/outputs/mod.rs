@@ -8,6 +8,7 @@
 //! A file's id names the transaction that made it, and each attempt [signs](pactfs_job_api::job::JobId::signature) its
 //! transaction with its task's name. So a clash can name the other task at the cost of one look.
 
+mod rights;
 pub(crate) mod write_behind;
 
 use std::collections::BTreeSet;
@@ -24,7 +25,7 @@ use pactfs_host::Host;
 use pactfs_job_api::failpoint::failpoint;
 use pactfs_job_api::job::JobId;
 use pactfs_job_api::win::Win;
-use pactfs_transfer::LocalAccounts;
+use pactfs_types::User;
 use pactfs_types::op::{Answer, AttributeChange, IfExists, Kind, Op, Stat, WriteAt};
 use pactfs_types::{ErrorKind, FsPath};
 use tokio::sync::Mutex;
@@ -32,7 +33,7 @@ use tokio::sync::Mutex;
 use self::write_behind::{SEGMENT_BYTES, UploadedSegment, WriteBehind, read_range};
 use crate::error::{AttemptError, AttemptResult};
 use crate::units::mib;
-use crate::working_folder::{OutputEntries, OutputEntry, WorkingFolder, permissions};
+use crate::working_folder::{OutputEntries, OutputEntry, WorkingFolder};
 
 const FILES_AT_ONCE: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
@@ -48,6 +49,7 @@ const LINKS_FOLLOWED_MAX: u32 = 40;
 pub(crate) struct Outputs<'a> {
     /// With the submitter's rights, and outside the attempt's transaction.
     outside: &'a Files,
+    user: Arc<User>,
     job: JobId,
     /// The task, as messages name it.
     task: String,
@@ -150,8 +152,8 @@ fn leads_to_local(places: &LocalPlaces, folder: &WorkingFolder, entries: &Output
 }
 
 impl<'a> Outputs<'a> {
-    pub fn new(outside: &'a Files, job: JobId, task: String) -> Self {
-        Self { outside, job, task, paths: Vec::new() }
+    pub fn new(outside: &'a Files, user: &User, job: JobId, task: String) -> Self {
+        Self { outside, user: user.clone().into(), job, task, paths: Vec::new() }
     }
 
     /// For a file that the caller writes itself.
@@ -190,7 +192,7 @@ impl<'a> Outputs<'a> {
         }
         let stored = stream::iter(placed).map(|(name, path, entry)| {
             let early = write_behind.take(&name);
-            store_entry(host, txn, folder.clone(), (name, path, entry), early, large_segments)
+            store_entry(host, txn, (folder.clone(), self.user.clone()), (name, path, entry), early, large_segments)
         });
         let ops: Vec<Vec<Op>> = stored.buffered(FILES_AT_ONCE).try_collect().await?;
         for some in ops.chunks(ENTRIES_PER_REQUEST) {
@@ -247,7 +249,7 @@ impl<'a> Outputs<'a> {
 async fn store_entry(
     host: &Host,
     txn: &Transaction,
-    folder: Arc<WorkingFolder>,
+    (folder, user): (Arc<WorkingFolder>, Arc<User>),
     (name, path, entry): (String, FsPath, OutputEntry),
     early: Vec<UploadedSegment>,
     large_segments: &Mutex<()>,
@@ -259,17 +261,17 @@ async fn store_entry(
         OutputEntry::File { bytes } => {
             let open = move || {
                 let (file, metadata) = folder.open_file(&name)?;
-                let kept = LocalAccounts::default().acls_of(&file, Kind::File, permissions(&metadata));
-                io::Result::Ok((file, metadata, kept.map_err(io::Error::other)?))
+                let kept = rights::of_output(&folder, &user, &file, &metadata);
+                io::Result::Ok((file, metadata, kept?))
             };
-            let (file, metadata, (mode, acls)) = host.blocking(open).await?;
+            let (file, metadata, (mode, acls, group)) = host.blocking(open).await?;
             let staged = upload(host, txn, file, bytes, early, large_segments).await?;
             if staged.bytes != bytes || metadata.len() != bytes {
                 let name = path.name().unwrap_or_default();
                 return Err(AttemptError::Failed(format!("left {name}, which something went on changing")));
             }
             let change =
-                AttributeChange { mtime_ns: Some(mtime_ns(&metadata)), ..AttributeChange::of_copy(mode, acls) };
+                AttributeChange { mtime_ns: Some(mtime_ns(&metadata)), group, ..AttributeChange::of_copy(mode, acls) };
             let create = Op::Create { path: path.clone(), if_exists: IfExists::Refuse, mode: Some(mode) };
             let write = (bytes > 0).then(|| staged.write_op(&path, WriteAt::Offset(0)));
             [create].into_iter().chain(write).chain([Op::SetAttributes { path, change }]).collect()

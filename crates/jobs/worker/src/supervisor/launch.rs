@@ -111,6 +111,8 @@ pub(crate) struct TaskAccount {
     pub id: u32,
     /// The submitter's.
     pub name: String,
+    /// The submitter's [further groups](pactfs_mount::groups_of_task_account).
+    pub groups: Vec<(String, u32)>,
     /// For all of its tasks together. The kernel enforces it, and so stops a fork bomb sooner than a supervisor could.
     pub processes_max: u64,
 }
@@ -353,7 +355,9 @@ impl TaskAccount {
     /// Drops privileges for good. The process must have only one thread.
     fn assume(&self) -> io::Result<()> {
         rustix::thread::set_no_new_privs(true)?;
-        rustix::thread::set_thread_groups(&[])?;
+        let groups = Vec::from_iter(self.groups.iter().map(|&(_, id)| Gid::from_raw(id)));
+        // A container may lack such high numbers. Its mounts then show no groups.
+        rustix::thread::set_thread_groups(&groups).or_else(|_| rustix::thread::set_thread_groups(&[]))?;
         rustix::thread::set_thread_gid(Gid::from_raw(self.id))?;
         rustix::thread::set_thread_uid(Uid::from_raw(self.id))?;
         // Set last, so that an account at its limit fails in its own commands and not here. A lower limit stands.

@@ -231,7 +231,7 @@ impl Supervision {
         if let Some((account, namespace)) = launch.account.as_ref().zip(self.namespace.as_mut()) {
             namespace.make_locks_read_only(launch.batch.is_some())?;
             let files = self.account_files.take().map_or_else(|| AccountFiles::new(&namespace.private), Ok)?;
-            self.account_files.insert(files).enter(account.id, &account.name, launch.folder.as_ref())?;
+            self.account_files.insert(files).enter(account, launch.folder.as_ref())?;
         }
         launch.batch.iter().try_for_each(|batch| self.namespace()?.cover_login_mounts(batch))?;
         launch.shown_at_site.iter().try_for_each(|folder| self.namespace()?.bind(folder.as_ref()))

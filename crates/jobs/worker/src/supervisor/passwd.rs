@@ -1,10 +1,12 @@
 //! A name and a home for a task's account. In a supervisor's namespace, `/etc/passwd` and `/etc/group` are copies of the machine's
-//! that begin with one more line, which is rewritten for each command.
+//! that begin with a few more lines, which are rewritten for each command.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+
+use super::launch::TaskAccount;
 
 /// The C library asks this daemon first, and believes it if it knows no such account.
 const NSCD_FOLDER: &str = "/run/nscd";
@@ -38,10 +40,11 @@ impl AccountFiles {
     }
 
     /// Call it between commands.
-    pub fn enter(&mut self, id: u32, name: &str, home: &Path) -> io::Result<()> {
-        let [name, home] = [name, &home.to_string_lossy()].map(|field| field.replace([':', '\n'], "_"));
+    pub fn enter(&mut self, TaskAccount { id, name, groups, .. }: &TaskAccount, home: &Path) -> io::Result<()> {
+        let [name, home] = [name.as_str(), &home.to_string_lossy()].map(|field| field.replace([':', '\n'], "_"));
         self.passwd.begin_with(format!("{name}:x:{id}:{id}:{name}:{home}:/bin/bash\n"))?;
-        self.group.begin_with(format!("{name}:x:{id}:\n"))?;
+        let further = String::from_iter(groups.iter().map(|(group, id)| format!("{group}:x:{id}:{name}\n")));
+        self.group.begin_with(format!("{further}{name}:x:{id}:\n"))?;
         self.keep_covered()
     }
 

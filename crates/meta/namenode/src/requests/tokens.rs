@@ -112,7 +112,14 @@ impl Coordinator {
         let adding = self.change(move |this, draft| {
             rights_of(draft.view(), &maker, None)?;
             match tokens::get(draft.view(), id) {
-                Some(row) if row.maker.name == maker.name && row.scope == scope && !row.is_revoked => Ok(row),
+                Some(row)
+                    if row.maker.name == maker.name
+                        && row.scope == scope
+                        && !row.is_revoked
+                        && row.is_of_key(id, &this.config.key) =>
+                {
+                    Ok(row)
+                }
                 Some(_) => Err(Error::exists(format!("the id {id} has been used; try again"))),
                 None => this.make_token(draft, maker, id, scope, lasts_ms),
             }
@@ -141,8 +148,16 @@ impl Coordinator {
             tokens::remove(draft, *id, row);
         }
         let generation = pactfs_block_manager::settled_generation(draft.view()).ok_or_else(Error::unknown_token)?;
-        let mut row =
-            TokenRow { maker, scope, created_ms, expires_ms: created_ms + lasts_ms, is_revoked: false, generation };
+        let mut row = TokenRow {
+            maker,
+            scope,
+            created_ms,
+            expires_ms: created_ms + lasts_ms,
+            is_revoked: false,
+            generation,
+            seal: None,
+        }
+        .sealed(id, &self.config.key);
         if matches!(row.scope, Scope::Link { pinned_at: Some(_), .. }) {
             let missing =
                 || Error::not_found(format!("there is no snapshot {} to pin the link to", id.snapshot_name()));
@@ -166,7 +181,9 @@ impl Coordinator {
         let listing = self.host.blocking(move || {
             let view = ReadView::newest(&this.store);
             let rows = if user.superuser { tokens::all(view) } else { tokens::made_by(view, &user.name) };
-            let good = rows.into_iter().filter(|(_, row)| this.check_token(row).is_ok());
+            let good = rows
+                .into_iter()
+                .filter(|(id, row)| row.is_of_key(*id, &this.config.key) && this.check_token(row).is_ok());
             good.map(|(id, row)| TokenInfo { secret: None, ..row.describe(id, &this.config.key) }).collect()
         });
         Ok(listing.await)

@@ -1,6 +1,6 @@
 //! The operations that make, move and remove names. All but a clone write a few rows, whatever lies below the name.
 
-use pactfs_types::acl::Acls;
+use pactfs_types::acl::{Acls, Permissions};
 use pactfs_types::batch::RowValue;
 use pactfs_types::coding::Coding;
 use pactfs_types::drafts::{is_draft_folder, is_draft_name};
@@ -395,13 +395,22 @@ impl Transaction {
         // Another user's program must not come to run with our rights.
         let is_foreign_file = inode.kind == Kind::File && inode.owner != self.user.name;
         let mode = if is_foreign_file { inode.mode & 0o1777 } else { inode.mode };
-        let (copy, made) = self.make(
+        let (copy, mut made) = self.make(
             into,
             inode.kind,
             destination.acls.of_copy(inode.kind, mode, &inode.acls),
             (inode.copies.max(destination.copies), inode.coding.or(destination.coding)),
             inode.target.clone(),
         )?;
+        // The user's first group must not get what was meant for another. A set-group-id folder is meant to share what it is given.
+        let safe_mode = Permissions { mode, ..inode.permissions() }.mode_of_copy(Some(&made.group), &inode.acls);
+        if safe_mode != mode && destination.group_passed_on().is_none() {
+            match self.user.superuser || self.user.is_in(&inode.group) {
+                true => made.group.clone_from(&inode.group),
+                false => made.mode &= safe_mode | !0o077,
+            }
+            self.put_inode(copy.inode, &made);
+        }
         for (key, attached) in attachment_keys(copy.inode).into_iter().zip(attachments).filter(|(_, it)| it.is_some()) {
             self.writes.put(key, attached.clone());
         }
@@ -421,6 +430,9 @@ impl Transaction {
         place.check_suits(kind)?;
         let name = self.require_rename(place)?;
         mode.map(check_mode).transpose()?;
+        if kind == Kind::Dir {
+            self.check_is_not_site_path(place)?;
+        }
         let (entry, inode) = self.make(
             (place.folder_id(), &place.folder),
             kind,

@@ -182,3 +182,18 @@ async fn an_object_is_given_up_only_if_it_goes_on_failing_after_the_label_was_re
         assert_eq!(read.map(drop).map_err(|it| it.is::<Damaged>()), if is_damaged { Err(true) } else { Ok(()) });
     }
 }
+
+#[tokio::test]
+async fn neither_a_page_nor_a_missing_bucket_passes_for_an_object() {
+    for (status, headers, body, says) in [
+        ("200 OK", "", "Down for maintenance", NOT_GENUINE),
+        ("200 OK", "ETag: e\r\nContent-Type: text/html\r\n", "<html>Down for maintenance</html>", NOT_GENUINE),
+        ("404 Not Found", "", "<Error><Code>NoSuchBucket</Code></Error>", "NoSuchBucket"),
+    ] {
+        let answer =
+            format!("HTTP/1.1 {status}\r\nConnection: close\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
+        let store = bucket(HASTY, move |_, stream| _ = stream.write_all(answer.as_bytes())).await;
+        let error = store.get("points/1").await.unwrap_err();
+        assert!(error.to_string().contains(says) && !error.is::<Damaged>(), "{error}");
+    }
+}

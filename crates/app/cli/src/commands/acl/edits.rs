@@ -60,6 +60,10 @@ fn parse_entry(text: &str, has_rights: bool) -> Result<EntryEdit> {
     };
     ensure!(!matches!(&tag, Tag::Named(whom) if !whom.is_valid()), "a name has 1 to 64 printable bytes");
     ensure!(
+        !(has_rights && matches!(&tag, Tag::Named(whom) if whom.is_memberless())),
+        "no user here can be in that group, so the entry would do nothing; name a group of letters, digits and -_.@, or its users"
+    );
+    ensure!(
         has_rights || matches!(tag, Tag::Named(_) | Tag::Mask),
         "every ACL has this entry; give it no rights instead"
     );

@@ -31,6 +31,7 @@ mod moves;
 mod names;
 mod outages;
 mod outputs;
+mod owners;
 mod pins;
 mod processes;
 mod queues;

@@ -71,15 +71,13 @@ fn within_a_transaction_it_mounts_that_one_and_passes_on_the_exit_code() {
 
 /// The submitter's name is also a local account's, which the task's user namespace lacks.
 #[test]
-fn a_task_under_an_account_of_its_own_can_mount_or_is_told_why_not() {
+fn a_task_under_an_account_of_its_own_has_its_mount() {
     let Some(cluster) = cluster_with(ClusterShape { schedulers: 1, workers: 1, ..small() }, &["setpriv"]) else {
         return;
     };
-    let may_mount = "setpriv --reuid 61010 --regid 61010 --clear-groups sh -c ': <> /dev/fuse && unshare -Urm true'";
     if !rustix::process::geteuid().is_root() {
         return skip("only root can run tasks under other accounts");
     }
-    let may_mount = cluster.try_sh(may_mount).code == Some(0);
     let worker = cluster.ps().into_iter().find(|node| node.role == Role::Worker).unwrap().name;
     cluster.kill(&worker).unwrap();
     cluster.add_user("daemon", "daemon");
@@ -98,12 +96,8 @@ fn a_task_under_an_account_of_its_own_can_mount_or_is_told_why_not() {
             --data shared --task-accounts {first}-{last} &
         trap 'kill -9 $!' EXIT; pactfs --cluster daemon.toml job run job.toml"
     ));
-    assert_eq!(done.code, Some(if may_mount { 0 } else { 1 }), "{}", done.stderr);
-    match may_mount {
-        true => assert_eq!(cluster.cat("/out/g"), format!("{first}\nx\n").as_bytes()),
-        // Many machines keep the device, or user namespaces, for root.
-        false => assert!(["/dev/fuse", "user namespace"].iter().any(|it| done.stderr.contains(it)), "{}", done.stderr),
-    }
+    done.succeeded();
+    assert_eq!(cluster.cat("/out/g"), format!("{first}\nx\n").as_bytes());
 }
 
 /// Its calls used to fail with `EIO` first, and only the top process was signalled.
