@@ -15,6 +15,7 @@ use pactfs_types::{Error, ErrorKind, FsPath, User};
 
 use crate::compare::have_same_bytes;
 use crate::facts::{Facts, Storage};
+use crate::history::History;
 use crate::listing::Listing;
 use crate::local::LocalTree;
 use crate::storage::if_seen;
@@ -32,6 +33,7 @@ pub struct StoredDestination {
     pub tree: StoredTree,
     pub origin: Origin,
     pub user: User,
+    pub history: History,
     /// The folder from which an import inherits.
     pub above: Option<Stat>,
     /// The transactions that were begun, less those that are known to have changed nothing.

@@ -15,6 +15,7 @@
 //! | `kept` | the files that failed jobs have kept, which a copy of the root includes |
 //! | `inbound`, `outbound` | changing a tree in pactfs, and one on this machine |
 //! | `drafts`, `turn`, `fence` | an export's unfinished files, and keeping two exports apart |
+//! | `history` | noticing that a restore of the metadata has undone part of a copy |
 //! | `storage` | the copies and coding of what comes from a snapshot |
 //! | `room` | refusing early an update that a folder's quota will not take |
 //! | `staging`, `update` | making a new tree appear whole, and an import's changes to an existing one |
@@ -27,6 +28,7 @@ mod compare;
 mod drafts;
 mod facts;
 mod fence;
+mod history;
 mod inbound;
 mod kept;
 mod listing;
@@ -54,6 +56,7 @@ use pactfs_types::{Error, FsPath, InodeId, User};
 pub use crate::accounts::LocalAccounts;
 use crate::facts::Storage;
 use crate::fence::Fence;
+pub use crate::history::History;
 use crate::inbound::{Origin, StoredDestination, attribute_change, folder_above, stamp_with_storage};
 use crate::kept::WithKeptFiles;
 pub use crate::kept::folders_of_kept_files;
@@ -90,6 +93,7 @@ pub async fn import(
         tree: StoredTree::new(client, path.clone()),
         origin,
         user,
+        history: History::of(client).await?,
         above: folder_above(client, path).await?,
         possible_commits: 0.into(),
         progress: progress.clone(),
@@ -97,10 +101,10 @@ pub async fn import(
     if !client.exists(path).await? {
         let top = source.list(&TreeFolder::TOP).await?.itself;
         let staging = StagedTree::claim(client, path, DraftKind::Import, &[], &inbound.user).await?;
-        let stamp = attribute_change(inbound.stamp(&top));
+        let (stamp, history) = (attribute_change(inbound.stamp(&top)), inbound.history.clone());
         let rest = async {
             let tally = fill(&source, inbound, &staging, unchanged).await?;
-            staging.publish(path, stamp).await.map(|()| tally)
+            staging.publish(path, stamp, &history).await.map(|()| tally)
         };
         return staging.finish(rest).await;
     }
@@ -109,7 +113,11 @@ pub async fn import(
     if update.has_draft_outside() || !update.has_earlier_draft().await? {
         room::check_room(&source, &inbound.tree, !update.has_draft_outside()).await?;
     }
-    match mirror(&source, &update, false, unchanged, progress).await {
+    let updating = async {
+        let tally = mirror(&source, &update, false, unchanged, progress).await?;
+        anyhow::Ok(inbound.history.check_unbroken().await.map(|()| tally)?)
+    };
+    match updating.await {
         Err(error) if inbound.possible_commits.load(Ordering::Relaxed) > 0 => {
             // A refusal speaks of its own batch alone.
             let why = format!("{error:#}").replace(" Nothing was changed.", "");
@@ -139,7 +147,7 @@ pub async fn revive_tree(
     let source = StoredTree::new(&client.at(snapshot), from.clone());
     let (tree, user) = (StoredTree::new(client, to.clone()), client.whoami().await?);
     let named = || async { anyhow::Ok(client.snapshots().await?.into_iter().find(|it| it.name == snapshot)) };
-    let first_named = named().await?;
+    let (history, first_named) = (History::of(client).await?, named().await?);
     let top = source.list(&TreeFolder::TOP).await?.itself;
     let floor = given_since(client, &source.files, to).await?;
     let parents = parents_as_they_were(&source.files, to, &user, floor).await?;
@@ -151,6 +159,7 @@ pub async fn revive_tree(
         tree,
         origin,
         user,
+        history: history.clone(),
         above: None,
         possible_commits: 0.into(),
         progress: progress.clone(),
@@ -160,7 +169,7 @@ pub async fn revive_tree(
         let tally = fill(&source, inbound, &staging, Unchanged::SameBytes).await?;
         // Each request has found the snapshot by its name, so the draft may be a mixture of two.
         ensure!(named().await? == first_named, "the snapshot was deleted or replaced meanwhile; run this again");
-        staging.publish(to, stamp).await.map(|()| tally)
+        staging.publish(to, stamp, &history).await.map(|()| tally)
     };
     staging.finish(rest).await
 }

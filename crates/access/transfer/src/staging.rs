@@ -11,6 +11,8 @@ use pactfs_types::drafts::{DRAFT_DIGITS, DRAFT_PREFIX};
 use pactfs_types::op::{AttributeChange, Detail, Fields, Kind, Op, Removal};
 use pactfs_types::{Error, FsPath, User};
 
+use crate::history::History;
+
 pub const PRIVATE: u16 = 0o700;
 const DISCARD_BATCH_OPS_MAX: usize = 256;
 
@@ -123,14 +125,18 @@ impl StagedTree {
     }
 
     /// The top gets its attributes only now, since moving a folder takes the right to write to it.
-    pub async fn publish(&self, destination: &FsPath, change: AttributeChange) -> Result<()> {
+    pub async fn publish(&self, destination: &FsPath, change: AttributeChange, history: &History) -> Result<()> {
         let destination = destination.clone().without_final_slash();
         let step = vec![
             Op::Rename { from: self.draft.clone(), to: destination.clone(), replace: false },
             Op::SetAttributes { path: destination, change },
             Op::Remove { path: self.folder.clone(), what: Removal::EmptyFolder },
         ];
-        Ok(self.files.run(step).await.map(drop)?)
+        let publish = async |files: Files| {
+            files.run(step.clone()).await?;
+            history.check_unbroken().await
+        };
+        Ok(self.files.atomically(publish).await?)
     }
 
     /// Removes whatever is left in the draft, and its folder.

@@ -276,7 +276,7 @@ impl DestinationTree for Update<'_> {
                 for some in moves.chunks(NAMES_PER_STEP) {
                     files.run(some.concat()).await?;
                 }
-                Ok(())
+                self.stored.history.check_unbroken().await
             };
             let moved = self.stored.counted(self.stored.tree.files.atomically(move_all)).await;
             match moved {

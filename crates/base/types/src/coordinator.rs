@@ -191,6 +191,8 @@ pub enum Request {
     AwaitOrders { datanode: NodeName },
     /// Answered by `Pins`, or refused as expired.
     Pins { session: SessionId, request: Box<PinRequest> },
+    /// Answered by `Generation`. Since format 9.
+    Generation,
 }
 
 impl Request {
@@ -273,6 +275,8 @@ pub enum Response {
     Waiting(String),
     HasOrders,
     Pins(PinResponse),
+    /// It rises with each restore of the metadata and each accepted rollback. There is none while one is pending. Since format 9.
+    Generation(Option<u32>),
 }
 
 /// While it stands, no other client's commit changes the file's bytes.

@@ -70,6 +70,13 @@ impl Draft {
         self.note_own_change(&pin.name);
     }
 
+    /// For one that a restore has made again, in place of an earlier one.
+    pub fn backdate_snapshot(&mut self, name: &str, created_ms: u64) {
+        if let Some(pin) = self.view().named_pin(name) {
+            self.set_in_force(named_pin_key(name), &NamedSnapshot { created_ms, ..pin });
+        }
+    }
+
     /// Makes a snapshot without a transaction, under a name that is free.
     pub(crate) fn add_snapshot(&mut self, pin: NamedSnapshot) {
         self.set_in_force(named_pin_key(&pin.name), &pin);

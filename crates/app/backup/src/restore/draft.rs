@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use pactfs_client::{Client, Transaction};
-use pactfs_transfer::claim_private_folder;
+use pactfs_transfer::{History, claim_private_folder};
 use pactfs_types::FsPath;
 use pactfs_types::op::{Detail, Op};
 
@@ -50,13 +50,15 @@ pub struct Draft<'c> {
     pub folder: FsPath,
     pub top: FsPath,
     pub note: Note,
+    /// The bytes that are written between two stages leave no trace in the note.
+    pub history: History,
 }
 
 impl<'c> Draft<'c> {
     /// An earlier draft is discarded unless it has the same plan.
     pub async fn claim(client: &'c Client, to: &FsPath, note: Note) -> Result<Self> {
         let (parent, user) = (to.parent().unwrap_or_else(FsPath::root), client.whoami().await?);
-        let folder = draft_folder(to)?;
+        let (folder, history) = (draft_folder(to)?, History::of(client).await?);
         let top = folder.join(&format!("{:08x}", rand::random::<u32>()))?;
         let mkdir = |path: &FsPath, mode| Op::Mkdir { path: path.clone(), parents: true, mode };
         let claim = async |txn: Transaction| {
@@ -79,7 +81,7 @@ impl<'c> Draft<'c> {
         let stage = client.transact(claim).await?;
         let (stage, done) =
             stage.with_context(|| format!("{folder} is needed for the draft, but is not yours alone; remove it"))?;
-        Ok(Self { client, folder, top, note: Note { stage, done, ..note } })
+        Ok(Self { client, folder, top, note: Note { stage, done, ..note }, history })
     }
 
     /// Commits the operations that lead to `stage`, unless an earlier run has. What they weigh depends on the cluster's
@@ -94,7 +96,9 @@ impl<'c> Draft<'c> {
                 false => Note { done: part.end, ..self.note.clone() },
             };
             let advance = async |txn: Transaction| {
-                if txn.read_note(&self.folder).await? != self.note.to_bytes() {
+                let found = txn.read_note(&self.folder).await;
+                self.history.check_unbroken().await?;
+                if found? != self.note.to_bytes() {
                     return Err(pactfs_types::Error::exists("another restore to the same name has taken over"));
                 }
                 let [first, end] = [part.start, part.end].map(|nth| nth.min(ops.len()));

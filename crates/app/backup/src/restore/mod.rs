@@ -168,7 +168,7 @@ async fn restore_noting(
                 txn.run(vec![Op::WriteNote { path: folder.clone(), note: Bytes::new() }, set_quota.clone()]).await?;
             }
         }
-        Ok(())
+        draft.history.check_unbroken().await
     };
     client.transact(publish).await?;
     Ok(Restored { point: point.clone(), files: planner.files, bytes_written })

@@ -258,6 +258,11 @@ fn identity(snapshot: &NamedSnapshot) -> &str {
     &snapshot.name[BACKUP_SNAPSHOT_PREFIX.len()..]
 }
 
+/// That of its rows. Its snapshot's is later.
+fn position_of(snapshot: &NamedSnapshot) -> Option<u64> {
+    snapshot.name.rsplit_once('@')?.1.parse().ok()
+}
+
 async fn delete(client: &Client, name: &str) -> Result<()> {
     let mut meant = client.snapshots().await?;
     meant.retain(|it| backup_of(&it.name).is_some_and(|backup| backup == name || identity(it) == name));
@@ -276,7 +281,7 @@ async fn list(context: &Context, client: &Client) -> Result<()> {
     let mut snapshots = client.snapshots().await?;
     snapshots.sort_by_key(|snapshot| snapshot.position);
     let backups = snapshots.iter().filter_map(|snapshot| Some((backup_of(&snapshot.name)?, snapshot)));
-    let describe = |(name, it): (&str, &NamedSnapshot)| json!({"name": name, "position": it.position, "created_ms": it.created_ms, "snapshot": it.name});
+    let describe = |(name, it): (&str, &NamedSnapshot)| json!({"name": name, "position": position_of(it), "created_ms": it.created_ms, "snapshot": it.name});
     context.report(&Vec::from_iter(backups.clone().map(describe)), || {
         table(backups.map(|(name, it)| row![name, units::date(it.created_ms), identity(it)]))
     })

@@ -280,3 +280,22 @@ fn the_hard_links_of_what_a_job_has_kept_are_copied_as_links() {
         pactfs export / all >&2; find all/.pactfs -name a -printf '%n\n'"#);
     assert_eq!(printed, "2\n");
 }
+
+#[test]
+fn a_first_default_acl_that_comes_while_a_job_runs_bars_its_output() {
+    let cluster = Cluster::with(ClusterShape { schedulers: 1, workers: 1, ..small() });
+    cluster.add_user("ada", "lab");
+    cluster.add_user("eve", "lab");
+    let printed = sh(
+        &cluster,
+        r#"echo a | ada put - /in; ada mkdir /lab /lab/old
+        for name in old new; do
+            printf '%s\n' "name = '$name'" 'input = ["/in"]' "output = '/lab/$name'" 'replace = true' \
+                "map.command = 'until test -e $PWD/go; do sleep 0.1; done; cat'" > job.toml
+            ada job submit job.toml >&2
+        done
+        ada setfacl -R -m d:u:eve:- /lab; touch go; ada job wait old >&2; ada job wait new >&2
+        ada cat /lab/{old,new}/part-00000; reads /lab/{old,new}/part-00000"#,
+    );
+    assert_eq!(printed, "a\na\n");
+}

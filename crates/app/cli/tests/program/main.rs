@@ -41,6 +41,7 @@ mod offsite;
 mod offsite_faults;
 mod old_folders;
 mod operations;
+mod outlasting;
 mod quotas;
 mod recorded_folders;
 mod restores;

@@ -329,7 +329,9 @@ impl Acls {
     /// Whoever has lost a right since still has it inside, and could get there by any other entry. So only the entries that give all
     /// such rights anyway still let anybody in. A new entry that may take a right away keeps out only those whom it names.
     pub fn barring_withdrawn(&self, mode: u16, former: &Self) -> (u16, Self) {
-        let Some(older) = former.default_acl() else { return (mode, self.clone()) };
+        // With none, its contents have the modes that the usual umask leaves.
+        let by_umask = self.default_acl().map(|_| Acl::of_mode(0o755));
+        let Some(older) = former.default_acl().or(by_umask.as_ref()) else { return (mode, self.clone()) };
         let mut access = self.access(mode);
         let newer = self.default_acl().unwrap_or(&access).clone();
         let withdrawn = older.rights_of_losers(&newer);

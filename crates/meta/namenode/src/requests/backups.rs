@@ -47,11 +47,12 @@ impl Coordinator {
             BackupRequest::Finish { manifest, first } => {
                 self.check_writable()?;
                 self.repeat_revocations().await?;
-                let this = self.clone();
+                let (this, snapshot, created_ms) = (self.clone(), manifest.snapshot_name(), manifest.created_ms);
                 // The pin outlasts the batch, which may name its position.
                 let first = move |draft: &mut Draft| {
                     let pin = this.pins.newest();
                     this.commit_first(draft, user, &pin, &first)?;
+                    draft.backdate_snapshot(&snapshot, created_ms);
                     registry::revoke_later_keys(draft, this.leadership.reign());
                     Ok(pin)
                 };

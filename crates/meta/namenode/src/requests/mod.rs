@@ -44,7 +44,7 @@ impl Coordinator {
         class: Class,
     ) -> Result<Response, Refusal> {
         let (peer, applicant) = (&*call.peer, Applicant { class, caller: &call.connection });
-        if matches!(call.request, Request::Quotas | Request::Accounts(_)) {
+        if matches!(call.request, Request::Quotas | Request::Accounts(_) | Request::Generation) {
             self.check_witnessed()?;
         }
         match call.request {
@@ -133,6 +133,11 @@ impl Coordinator {
                 Ok(Response::Transactions(open))
             }
             Request::Quotas => self.quotas(peer).await,
+            Request::Generation => {
+                self.leadership.confirm_for_client().await?;
+                let view = pactfs_namespace::ReadView::newest(&self.store);
+                Ok(Response::Generation(pactfs_block_manager::settled_generation(view)))
+            }
             Request::Datanodes => Ok(Response::Datanodes(self.block_manager.datanodes())),
             Request::Report(report) => {
                 self.note_allegiance(peer, report.filesystem);

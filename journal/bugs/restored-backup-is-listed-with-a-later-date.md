@@ -1,0 +1,13 @@
+# A restored backup was listed with the date of the restore
+
+**Showed.** After `admin restore --finish`, last week's backup passed for one of today in `admin backup list`.
+
+**Cause.** The restore makes the backup's snapshot anew, and the list showed that snapshot's date and position.
+
+**Fix.** The snapshot gets the backup's date, and the list has the backup's own position.
+
+**Cost.** None.
+
+**Test.** The end of `a_copy_that_waits_through_a_restore_publishes_nothing_until_it_is_run_again`. On the old code that fails sooner, but the independent test's script failed there and passes now.
+
+**Found by.** An independent test of the operator's tools.
