@@ -241,6 +241,7 @@ fn check_fit(board: &Board, spec: &ScriptSpec, counted: &Counted) -> Result<()> 
     let fits = |(&name, (capacity, offered)): (&NodeName, &(Resources, Counted))| {
         capacity.holds(spec.needs)
             && offered.holds(counted)
+            && !spec.excluded.contains(&name)
             && (spec.only_on.is_empty() || spec.only_on.contains(&name))
     };
     let large_enough = || board.fleet.capacities.iter().filter(|&worker| fits(worker));

@@ -54,12 +54,20 @@ impl Board {
         })
     }
 
-    /// Starts a line's next script in the gap that closes first.
-    pub(super) fn bid_for_gap(&self, line: LineId, suits: impl Fn(NodeName) -> bool) -> Option<Bid> {
-        let (script, _) = self.head(line)?;
+    /// Of the gaps that would take a script, the one that closes first.
+    pub(super) fn gap_for(&self, line: LineId, script: ScriptId, suits: impl Fn(NodeName) -> bool) -> Option<NodeName> {
         let gaps =
             self.scripts.backfill.gaps.iter().filter(|&(&name, gap)| self.fits_gap(line, script, gap) && suits(name));
-        gaps.min_by_key(|(_, gap)| gap.until_ms).map(|(&worker, _)| Bid::StartScript { line, script, worker })
+        gaps.min_by_key(|(_, gap)| gap.until_ms).map(|(&worker, _)| worker)
+    }
+
+    /// The time from which the script that has reserved a worker may need it.
+    pub(super) fn reserved_from_ms(&self, name: NodeName) -> u64 {
+        let (_, _, needs, counted) = &self.reservations.by_worker[&name];
+        let known = self.fleet.workers.get(&name).zip(self.scripts.backfill.timetables.get(&name));
+        known.map_or(0, |(worker, timetable)| {
+            timetable.earliest_opening_ms(capacity(worker), &Room::new(*needs, counted))
+        })
     }
 
     /// Starts a later script of the line: the longest that some gap has time for.

@@ -6,7 +6,7 @@ use pactfs_job_api::scripts::ScriptId;
 use pactfs_types::NodeName;
 
 use crate::policy::crew::CrewFit;
-use crate::policy::shares::Claimant;
+use crate::policy::shares::{Cap, Claimant};
 use crate::progress::queue::Next;
 use crate::scripts::lines::LineId;
 
@@ -16,6 +16,7 @@ pub(super) enum Bid {
     StartScript { line: LineId, script: ScriptId, worker: NodeName },
     Reserve { claimant: Claimant, next: Option<Next>, worker: NodeName, needs: Resources },
     ReserveForScript { line: LineId, closest: NodeName },
+    HoldCap { line: LineId, cap: Cap },
 }
 
 impl Bid {

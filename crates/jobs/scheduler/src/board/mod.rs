@@ -35,6 +35,7 @@
 mod attempts;
 mod backfilling;
 mod bid;
+mod capping;
 mod demand;
 mod draining;
 mod duplicates;

@@ -48,6 +48,7 @@ impl Board {
                 Some(Bid::StartScript { line, script, worker }) => self.start_script(line, script, worker),
                 Some(Bid::Reserve { claimant, next, worker, needs }) => self.reserve(claimant, next, worker, needs),
                 Some(Bid::ReserveForScript { line, closest }) => self.reserve_for_script(line, closest),
+                Some(Bid::HoldCap { line, cap }) => self.hold_cap(line, cap),
                 None => {
                     self.vacancies.note_all_declined();
                     break;

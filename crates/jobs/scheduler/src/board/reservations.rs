@@ -1,19 +1,25 @@
 //! The table of reservations: at most one for each worker, indexed by claimant and by task. [`super::reserving`] explains
 //! them.
 
+use pactfs_job_api::scripts::ScriptId;
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
 
-use crate::policy::shares::Claimant;
+use crate::policy::shares::{Cap, Claimant};
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
+use crate::scripts::lines::LineId;
 
 #[derive(Default)]
 pub(super) struct WorkerReservations {
     pub by_worker: FxHashMap<NodeName, (Claimant, Option<Next>, Resources, Counted)>,
     pub by_claimant: FxHashMap<Claimant, u32>,
     pub by_task: FxHashMap<(Claimant, Option<Next>), u32>,
+    /// The [caps that lines hold](super::capping), each with the time by which it will have room.
+    pub caps_held: FxHashMap<LineId, (Cap, u64)>,
+    /// Those times are dear to work out, so they are kept until the next tick.
+    pub cap_openings_ms: FxHashMap<ScriptId, u64>,
 }
 
 impl WorkerReservations {

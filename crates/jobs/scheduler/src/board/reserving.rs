@@ -70,7 +70,7 @@ impl Board {
         self.reservations.by_worker.insert(worker, (id, next, needs, counted));
         *self.reservations.by_claimant.entry(id).or_default() += 1;
         *self.reservations.by_task.entry((id, next)).or_default() += 1;
-        self.shares.adjust(id, |held| held + needs);
+        self.shares.reserve(id, needs);
         self.note_change_of(id);
         self.changed_workers.push(worker);
     }
@@ -80,6 +80,7 @@ impl Board {
     /// A line then gives up all of its reservations, or the others would count against it and it could lose the best. So
     /// does a line whose script would fit there now.
     pub(super) fn review_reservations(&mut self, freed: NodeName) {
+        self.lift_cap_holds();
         if !self.scripts.lines.all.is_empty() {
             let (all, worker) = (&self.reservations.by_worker, &self.fleet.workers[&freed]);
             let concerned = all.iter().filter(|&(&name, &(claimant, _, needs, _))| {
@@ -96,7 +97,7 @@ impl Board {
         let Some((id, next, needs, _)) = self.reservations.by_worker.remove(&worker) else { return };
         self.reservations.by_claimant.entry(id).and_modify(|count| *count -= 1);
         self.reservations.by_task.entry((id, next)).and_modify(|count| *count -= 1);
-        self.shares.adjust(id, |held| held - needs);
+        self.shares.unreserve(id, needs);
         self.note_change_of(id);
         self.changed_workers.push(worker);
     }
@@ -112,6 +113,7 @@ impl Board {
         Vec::from_iter(self.reservations.by_worker.keys().copied())
             .into_iter()
             .for_each(|it| self.lift_reservation(it));
+        self.lift_cap_holds();
         self.reservations = WorkerReservations::default();
     }
 }

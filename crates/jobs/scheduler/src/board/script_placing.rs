@@ -12,7 +12,7 @@ use super::backfilling::RESERVATIONS_PER_LINE_MAX;
 use super::bid::Bid;
 use super::script_state::{PlacedRun, Scripts};
 use crate::fleet::EnrolledWorker;
-use crate::policy::shares::{Claimant, Urgency};
+use crate::policy::shares::{Cap, Claimant, Urgency};
 use crate::policy::slow_workers;
 use crate::scripts::lines::{LineId, obstacle};
 use crate::scripts::timetable::{Room, end_ms};
@@ -26,7 +26,7 @@ impl Board {
         let in_line = || match self.scripts.lines.line_of_ready(id).map(|line| (line, self.why_waits(line.into()))) {
             None => PendingReason::JobArrayTaskLimit,
             Some((line, _)) if !self.has_worker_for(line) => PendingReason::ReqNodeNotAvail,
-            Some((line, Wait::QueueFull)) if status.spec.needs.cores > self.shares.users_cores_left(line) => {
+            Some((line, Wait::QueueFull)) if self.shares.cap_in_use(line, status.spec.needs) == Some(Cap::User) => {
                 PendingReason::QOSMaxCpuPerUserLimit
             }
             Some((_, Wait::QueueFull)) => PendingReason::QOSGrpCpuLimit,
@@ -40,7 +40,7 @@ impl Board {
         ScriptStatus { reason: (status.state == ScriptState::Pending).then(reason), ..status }
     }
 
-    fn has_worker_for(&self, line: LineId) -> bool {
+    pub(super) fn has_worker_for(&self, line: LineId) -> bool {
         self.suits_line(line).is_some_and(|suits| self.fleet.working().any(|worker| suits(worker.name())))
     }
 
@@ -70,14 +70,17 @@ impl Board {
     }
 
     pub(super) fn bid_of_line(&self, line: LineId) -> Option<Bid> {
-        let (script, needs) = self.head(line).filter(|&(_, needs)| self.shares.is_within_cap(line, needs))?;
+        let (script, needs) = self.head(line)?;
+        if !self.shares.is_within_cap(line, needs) {
+            return self.bid_at_cap(line, needs);
+        }
         let (may_use, pace_max) = (self.suits_line(line)?, LazyCell::new(|| self.pace_max_of_script(line, script)));
         let speed = |name: NodeName| &self.fleet.workers[&name].speed;
         let suits = |name| may_use(name) && (!speed(name).lags() || speed(name).pace() < *pace_max);
         let quick = self.best_fit(line, script, |name| !speed(name).lags() && may_use(name));
         let worker = quick.or_else(|| self.best_fit(line, script, |name| speed(name).lags() && suits(name)));
         (worker.map(|worker| Bid::StartScript { line, script, worker }))
-            .or_else(|| self.bid_for_gap(line, suits))
+            .or_else(|| self.gap_for(line, script, suits).map(|worker| Bid::StartScript { line, script, worker }))
             .or_else(|| self.bid_to_reserve_for(line, needs, suits))
             .or_else(|| self.bid_to_overtake(line, suits))
     }

@@ -23,7 +23,7 @@ impl Board {
         };
         if !has_worker {
             Some(Wait::NoSuchWorker)
-        } else if !self.shares.is_within_cap(claimant, needs) {
+        } else if self.shares.cap_in_use(claimant, needs).is_some() {
             Some(Wait::QueueFull)
         } else {
             (self.waiting_count(claimant) > 0 && self.is_put_off(claimant)).then_some(Wait::Retry)

@@ -42,6 +42,13 @@ pub(crate) enum Claimant {
     Scripts(LineId),
 }
 
+/// A limit on the cores of a queue, or on those of each of its users.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cap {
+    Queue,
+    User,
+}
+
 pub(crate) struct Shares {
     /// What all workers have.
     total: Resources,
@@ -130,6 +137,10 @@ struct ClaimantShare {
 #[derive(Default)]
 struct ResourceShare {
     held: Resources,
+    /// The part of that which scripts have only reserved.
+    reserved_cores: u32,
+    /// Whether a wide script waits for room under its cap, which therefore has none for others.
+    is_cap_held: bool,
     /// The moving average of its dominant share. A claimant's stays 0.
     recent_slots: f64,
     rank: ShareRank,
@@ -225,7 +236,7 @@ impl Shares {
         let mut all = Vec::from_iter(self.queues.iter().map(|(name, queue)| QueueStatus {
             name: name.to_string(),
             settings: queue.settings.clone(),
-            slots: queue.share.held.cores,
+            slots: queue.share.cores_in_use(),
             recent_slots: queue.share.recent_slots.round() as u32,
             tasks_waiting: tasks_waiting.get(&**name).copied().unwrap_or_default(),
             workers: queue.workers.as_ref().map(|workers| workers.iter().copied().collect()),
@@ -253,6 +264,37 @@ impl Shares {
         let ClaimantShare { queue, user, .. } = &self.claimants[&claimant.into()];
         let queue = &self.queues[queue];
         needs.cores <= queue.cores_left().min(queue.cores_left_to(user))
+    }
+
+    /// The cap that it would pass beside what runs now, whatever has been reserved.
+    pub fn cap_in_use(&self, claimant: impl Into<Claimant>, needs: Resources) -> Option<Cap> {
+        let ClaimantShare { queue, user, .. } = &self.claimants[&claimant.into()];
+        [Cap::User, Cap::Queue].into_iter().find(|&cap| needs.cores > self.queues[queue].idle_cores(cap, user))
+    }
+
+    pub fn cores_max(&self, claimant: impl Into<Claimant>, cap: Cap) -> u32 {
+        let ClaimantShare { queue, user, .. } = &self.claimants[&claimant.into()];
+        self.queues[queue].under(cap, user).0.unwrap_or(u32::MAX)
+    }
+
+    /// Whether that cap is large enough, and has room that others might take.
+    pub fn is_worth_holding(&self, line: LineId, cap: Cap, needs: Resources) -> bool {
+        let cores_left = if cap == Cap::Queue { self.cores_left(line) } else { self.users_cores_left(line) };
+        cores_left > 0 && [Cap::Queue, Cap::User].into_iter().all(|cap| needs.cores <= self.cores_max(line, cap))
+    }
+
+    pub fn hold_cap(&mut self, line: LineId, cap: Cap) {
+        let ClaimantShare { queue, user, .. } = &self.claimants[&line.into()];
+        let queue = self.queues.get_mut(queue).expect("a queue outlasts its work");
+        let user = queue.users.get_mut(user).expect("admitted with the claimant");
+        (if cap == Cap::Queue { &mut queue.share } else { &mut user.share }).is_cap_held = true;
+    }
+
+    pub fn release_caps(&mut self) {
+        for queue in self.queues.values_mut() {
+            let shares = queue.users.values_mut().map(|user| &mut user.share).chain([&mut queue.share]);
+            shares.for_each(|share| share.is_cap_held = false);
+        }
     }
 
     fn queue_of(&self, claimant: Claimant) -> &QueueShare {
@@ -347,9 +389,23 @@ impl Shares {
         user.last_in_slot = if spare { user.last_in_slot } else { now };
     }
 
-    /// Changes what it holds, as for a reservation, without costing it its turn.
-    pub fn adjust(&mut self, claimant: impl Into<Claimant>, adjust: impl Fn(Resources) -> Resources) {
-        self.change(claimant.into(), |want| want, |share| share.held = adjust(share.held));
+    /// It counts in its share, but does not cost it its turn.
+    pub fn reserve(&mut self, claimant: Claimant, needs: Resources) {
+        let cores = if claimant.job().is_none() { needs.cores } else { 0 };
+        self.change(
+            claimant,
+            |want| want,
+            |it| (it.held, it.reserved_cores) = (it.held + needs, it.reserved_cores + cores),
+        );
+    }
+
+    pub fn unreserve(&mut self, claimant: Claimant, needs: Resources) {
+        let cores = if claimant.job().is_none() { needs.cores } else { 0 };
+        self.change(
+            claimant,
+            |want| want,
+            |it| (it.held, it.reserved_cores) = (it.held - needs, it.reserved_cores - cores),
+        );
     }
 
     pub fn held(&self, claimant: impl Into<Claimant>) -> Resources {
@@ -374,17 +430,20 @@ impl Shares {
 
     fn claims_in(&self, is_wanted: impl Fn(&Queue) -> bool) -> impl Iterator<Item = SlotClaim<'_>> {
         let queues = self.line.iter().map(|(_, name)| (name, &self.queues[name]));
-        queues.filter(move |(_, it)| it.cores_left() > 0 && is_wanted(&it.settings)).flat_map(|(name, queue)| {
-            queue.line.iter().filter(|(_, user)| queue.cores_left_to(user) > 0).flat_map(move |(user_rank, user)| {
-                queue.users[user].line.iter().map(move |&(_, rank, claimant)| SlotClaim {
-                    claimant,
-                    rank,
-                    user,
-                    user_rank: *user_rank,
-                    queue: name,
-                    priority: queue.settings.priority,
-                })
-            })
+        let has_room = |queue: &QueueShare| queue.share.cores_in_use() < queue.settings.cores_max.unwrap_or(u32::MAX);
+        queues.filter(move |(_, it)| has_room(it) && is_wanted(&it.settings)).flat_map(|(name, queue)| {
+            queue.line.iter().filter(|(_, user)| queue.idle_cores(Cap::User, user) > 0).flat_map(
+                move |(user_rank, user)| {
+                    queue.users[user].line.iter().map(move |&(_, rank, claimant)| SlotClaim {
+                        claimant,
+                        rank,
+                        user,
+                        user_rank: *user_rank,
+                        queue: name,
+                        priority: queue.settings.priority,
+                    })
+                },
+            )
         })
     }
 
@@ -453,11 +512,34 @@ impl QueueShare {
     }
 
     fn cores_left_to(&self, user: &str) -> u32 {
-        self.settings.cores_each_user.map_or(u32::MAX, |most| most.saturating_sub(self.users[user].share.held.cores))
+        self.users[user].share.cores_left(self.settings.cores_each_user)
     }
 
     fn cores_left(&self) -> u32 {
-        self.settings.cores_max.map_or(u32::MAX, |cores_max| cores_max.saturating_sub(self.share.held.cores))
+        self.share.cores_left(self.settings.cores_max)
+    }
+
+    fn idle_cores(&self, cap: Cap, user: &str) -> u32 {
+        let (most, share) = self.under(cap, user);
+        most.map_or(u32::MAX, |most| most.saturating_sub(share.cores_in_use()))
+    }
+
+    /// A cap's size, and what counts against it.
+    fn under(&self, cap: Cap, user: &str) -> (Option<u32>, &ResourceShare) {
+        match cap {
+            Cap::Queue => (self.settings.cores_max, &self.share),
+            Cap::User => (self.settings.cores_each_user, &self.users[user].share),
+        }
+    }
+}
+
+impl ResourceShare {
+    fn cores_in_use(&self) -> u32 {
+        self.held.cores - self.reserved_cores
+    }
+
+    fn cores_left(&self, cap: Option<u32>) -> u32 {
+        cap.map_or(u32::MAX, |most| if self.is_cap_held { 0 } else { most.saturating_sub(self.held.cores) })
     }
 }
 

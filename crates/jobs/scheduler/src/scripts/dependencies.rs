@@ -1,9 +1,12 @@
 //! Dependencies between scripts. Each is struck off as soon as it is decided, and is never looked at again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use pactfs_job_api::scripts::{Condition, Dependencies, Dependency};
 use serde::{Deserialize, Serialize};
+
+use super::events::ScriptSubmission;
 
 /// How far a script, or all tasks of an array, have got. No field ever goes back to false.
 #[derive(Clone, Copy)]
@@ -21,6 +24,18 @@ pub(crate) enum Awaited {
     All(BTreeSet<Dependency>),
     Any(BTreeSet<Dependency>),
     Impossible,
+}
+
+/// What a singleton waits for, given its unended namesakes with the latest first. The latest singleton waits for all before it.
+pub(super) fn back_to_singleton<'a>(namesakes: impl Iterator<Item = &'a Arc<ScriptSubmission>>) -> Vec<Dependency> {
+    let mut awaited = Vec::new();
+    for namesake in namesakes {
+        awaited.push(Dependency { condition: Condition::AfterAny, on: namesake.id.into() });
+        if namesake.spec.dependencies.singleton {
+            break;
+        }
+    }
+    awaited
 }
 
 impl Milestones {
@@ -48,7 +63,10 @@ impl Awaited {
     pub fn and(self, more: Vec<Dependency>) -> Self {
         match self {
             Self::Nothing if !more.is_empty() => Self::All(more.into_iter().collect()),
-            Self::All(open) => Self::All(open.into_iter().chain(more).collect()),
+            Self::All(mut open) => {
+                open.extend(more);
+                Self::All(open)
+            }
             other => other,
         }
     }

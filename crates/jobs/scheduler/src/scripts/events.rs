@@ -95,6 +95,10 @@ impl From<ScriptEvent> for DraftEvent {
 }
 
 impl ScriptSubmission {
+    pub fn is_called(&self, user: &str, name: &str) -> bool {
+        self.submitter.name == user && self.spec.name == name
+    }
+
     pub fn count(&self) -> u32 {
         self.indexes.len().max(1) as u32
     }

@@ -45,6 +45,15 @@ impl Lookup {
             Some(next)
         })
     }
+
+    /// As [`submissions`](Self::submissions), but backwards from just before this one.
+    pub fn before(&self, headings: Vec<Heading>, end: ScriptId) -> impl Iterator<Item = ScriptId> + use<'_> {
+        let last_before = move |&end: &ScriptId| {
+            let last = |&heading| self.0.range((heading, ScriptId(0))..(heading, end)).next_back().map(|&(_, id)| id);
+            headings.iter().filter_map(last).max()
+        };
+        std::iter::successors(Some(end), last_before).skip(1)
+    }
 }
 
 /// Those under which a script that passes the filter may be.

@@ -10,7 +10,7 @@ use pactfs_net::formats;
 use pactfs_types::{Error, Format, Identity, Result, Role, wire};
 use rustc_hash::FxHashMap;
 
-use super::dependencies::Awaited;
+use super::dependencies::{Awaited, back_to_singleton};
 use super::events::{BodyPlace, ScriptEvent, ScriptSubmission};
 use super::selection::Selection;
 use super::shape::Shape;
@@ -68,7 +68,10 @@ impl CheckedSpec {
             format!("a script with its arguments and environment may take {} MiB", SCRIPT_BYTES_MAX >> 20)
         } else {
             let share_of_body = (body_bytes / indexes.len().max(1)) as u64;
-            let weight = 1 + spec_bytes / SPEC_BYTES_PER_WEIGHT + share_of_body / BODY_BYTES_PER_WEIGHT;
+            // The tasks of an array share one list of dependencies.
+            let shared_bytes = wire::encode(&spec.dependencies).len() as u64;
+            let own_bytes = spec_bytes - shared_bytes + shared_bytes / indexes.len().max(1) as u64;
+            let weight = 1 + own_bytes / SPEC_BYTES_PER_WEIGHT + share_of_body / BODY_BYTES_PER_WEIGHT;
             return Ok(Self { spec: Arc::new(spec), indexes, weight });
         };
         Err(Error::invalid(mistake))
@@ -120,12 +123,18 @@ impl<'a> Admission<'a> {
         Ok(ScriptEvent::Submitted { nonce, submission, awaited })
     }
 
-    /// What a singleton waits for. The last alone would not do, since that may be cancelled.
+    /// What a singleton waits for.
     fn namesakes(&mut self, submitter: &Identity, name: &str) -> Vec<Dependency> {
-        let earlier = self.table.unended_submissions(Some(&submitter.name), Some(name)).chain(&self.submitted);
-        let earlier = earlier.inspect(|_| self.looks += 1);
-        let namesakes = earlier.filter(|it| it.submitter.name == submitter.name && it.spec.name == name);
-        namesakes.map(|it| Dependency { condition: Condition::AfterAny, on: it.id.into() }).collect()
+        let of_batch = self.submitted.iter().rev().inspect(|_| self.looks += 1);
+        let of_batch = of_batch.filter(|it| it.is_called(&submitter.name, name));
+        let earlier = of_batch.chain(self.table.namesakes_before(&submitter.name, name, self.next_id));
+        // An earlier release, to which the cluster may go back, hands nothing over when a singleton is cancelled.
+        let namesakes = match formats::in_force() >= Format(9) {
+            true => back_to_singleton(earlier),
+            false => earlier.map(|it| Dependency { condition: Condition::AfterAny, on: it.id.into() }).collect(),
+        };
+        self.looks += namesakes.len() as u64;
+        namesakes
     }
 
     pub fn act(

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::Answers;
 use super::compaction::BodyMoves;
-use super::dependencies::{Awaited, Milestones};
+use super::dependencies::{Awaited, Milestones, back_to_singleton};
 use super::events::{BodyPlace, RunGrant, ScriptBatch, ScriptEvent, ScriptSubmission};
 use super::lookup::{self, Heading, Lookup, Phase};
 use super::script::ScriptRecord;
@@ -132,6 +132,17 @@ impl ScriptTable {
         name: Option<&str>,
     ) -> impl Iterator<Item = &Arc<ScriptSubmission>> + use<'_> {
         self.submissions_under(lookup::unended(user, name), ScriptId(0))
+    }
+
+    /// The unended submissions of one user and name that came before `end`, the latest first.
+    pub(super) fn namesakes_before<'a>(
+        &'a self,
+        user: &'a str,
+        name: &'a str,
+        end: ScriptId,
+    ) -> impl Iterator<Item = &'a Arc<ScriptSubmission>> {
+        let earlier = self.lookup.before(lookup::unended(Some(user), Some(name)), end);
+        earlier.map(|id| &self.submissions[&id].submission).filter(move |it| it.is_called(user, name))
     }
 
     /// In order, from the one that has the script `from`.
@@ -307,6 +318,21 @@ impl ScriptTable {
         }
     }
 
+    /// A singleton stands for the namesakes before it. One that is cancelled leaves those to the singleton that waited for it.
+    fn hand_over(&mut self, ended: Dependency, dependent: ScriptId) {
+        let Some(progress) = self.submissions.get(&dependent).filter(|it| it.phase() != Phase::Ended) else { return };
+        let ScriptSubmission { submitter, spec, .. } = &*progress.submission;
+        let stood_for_others =
+            self.submissions.get(&ended.on.id).is_none_or(|it| it.submission.spec.dependencies.singleton);
+        if !spec.dependencies.singleton || !stood_for_others || !matches!(progress.awaited, Awaited::All(_)) {
+            return;
+        }
+        let earlier = back_to_singleton(self.namesakes_before(&submitter.name, &spec.name, dependent));
+        self.dependents.extend(earlier.iter().map(|&dependency| (dependency, dependent)));
+        let awaited = &mut self.submissions.get_mut(&dependent).expect("just found").awaited;
+        *awaited = std::mem::replace(awaited, Awaited::Nothing).and(earlier);
+    }
+
     /// If it is decided, strikes it off for all who have it.
     fn review(&mut self, dependency: Dependency, changed: &mut Vec<ScriptId>) {
         let all = (dependency, ScriptId(0))..=(dependency, ScriptId(u64::MAX));
@@ -315,6 +341,7 @@ impl ScriptTable {
                 return;
             };
             self.dependents.remove(&(dependency, dependent));
+            self.hand_over(dependency, dependent);
             if let Some(progress) = self.submissions.get_mut(&dependent)
                 && progress.awaited.strike_off(dependency, holds)
             {
@@ -360,7 +387,18 @@ impl ScriptTable {
         let by_submission = scripts.chunk_by(|(_, a), (_, b)| a.submission == b.submission);
         let submissions = by_submission.map(|its| self.submissions[&its[0].1.submission].clone()).collect();
         let (last_id, counts, answers) = (self.last_id, self.counts, self.answers.in_order.clone());
-        let archived = archived.into_iter().map(|(_, id)| self.status(id)).collect();
+        // An array's tasks are not weighed for the dependencies that they share, so those stay out of the history.
+        let mut bare_specs = FxHashMap::default();
+        let as_archived = |(_, id): (u64, ScriptId)| {
+            let mut status = self.status(id);
+            if let Some(task) = status.task.filter(|_| !status.spec.dependencies.list.is_empty()) {
+                let bare =
+                    || Arc::new(ScriptSpec { dependencies: Default::default(), ..ScriptSpec::clone(&status.spec) });
+                status.spec = bare_specs.entry((task.array, status.spec.time_limit)).or_insert_with(bare).clone();
+            }
+            status
+        };
+        let archived = archived.into_iter().map(as_archived).collect();
         (TableCheckpoint { scripts, submissions, last_id, counts, answers }, archived)
     }
 

@@ -51,6 +51,13 @@ impl Room {
 }
 
 impl Timetable {
+    /// From scripts, each with its end and its room.
+    pub fn of(scripts: impl Iterator<Item = (ScriptId, u64, Room)>) -> Self {
+        let mut bookings = Vec::from_iter(scripts.map(|(script, end_ms, room)| Booking { end_ms, script, room }));
+        bookings.sort_by_key(|it| std::cmp::Reverse(it.end_ms));
+        Self(bookings)
+    }
+
     pub fn book(&mut self, script: ScriptId, end_ms: u64, room: Room) {
         self.strike_off(script);
         self.0.insert(self.0.partition_point(|it| it.end_ms >= end_ms), Booking { end_ms, script, room });
