@@ -1,12 +1,15 @@
-# At a queue's cap, narrow scripts starve a wide one (open)
+# At a queue's cap, narrow scripts starved a wide one
 
-**Showed.** With `--cores-max 2`, one user's two-core script was overtaken by each of another's later one-core scripts. Without the cap it starts in its turn. The code before backfilling does the same.
-`--cores-each-user` takes the same path, among one user's scripts.
+**Showed.** With `--cores-max 2`, a script of two cores was overtaken by each later one of one core. `--cores-each-user` did the same among one user's scripts.
 
-**Cause.** A line whose next script would pass a cap makes no bid, so nothing is reserved for it. Each core that comes free goes to the next line. A job's wide tasks have the same rule.
+**Cause.** A line whose next script would pass a cap made no bid, and so reserved nothing.
 
-**Fix.** None yet. It must reserve its part of the cap, as it reserves a worker. Merely holding the others back would idle those cores for as long as the longest script runs, so that needs backfilling too.
+**Fix.** [Holding a cap](../caps.md).
 
-**Test.** [A script](../../bugs/open/narrow-scripts-starve-a-wide-one-at-a-cap), which is expected to fail.
+**Left.** A job's wide tasks hold no cap.
+
+**Cost.** Up to the wide script's width less one core may be idle, unless scripts with time limits fill them.
+
+**Test.** `narrow_scripts_do_not_starve_a_wide_one_at_a_cap` and `a_script_that_cannot_delay_a_wide_one_uses_the_cores_of_the_cap_that_that_holds`. CAPSOLD
 
 **Found by.** [An independent review](../reviews/slurm-0.8.0.md).

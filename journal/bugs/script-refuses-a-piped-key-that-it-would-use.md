@@ -1,11 +1,13 @@
-# In a script, a piped key is refused even by commands that would use it (open)
+# In a script, a piped key was refused even by commands that would use it
 
-**Showed.** A script unset `PACTFS_SCRIPT`, set `PACTFS_CLUSTER=/dev/stdin`, and piped a sound key to `pactfs --cluster /dev/stdin mkdir`. That failed with "cannot read". So does `snapshot list` with `PACTFS_SCRIPT` set, though it never uses that. Both worked before [this fix](script-ignores-a-cluster-flag-that-is-no-client-file.md).
+**Showed.** A script unset `PACTFS_SCRIPT`, set `PACTFS_CLUSTER=/dev/stdin`, and piped a sound key to `pactfs --cluster /dev/stdin mkdir`. That failed with "cannot read".
 
-**Cause.** `check_typed_cluster` runs for every command, and does not ask whether `PACTFS_SCRIPT` is set.
+**Cause.** [The check of `--cluster`](script-ignores-a-cluster-flag-that-is-no-client-file.md) ran for every command.
 
-**Fix.** None yet. The check belongs where `run_link` takes the flag for none. Until then, give only the flag or only the variable.
+**Fix.** It runs only where a command would take the script's rights in place of the file's.
 
-**Test.** `bugs/open/script-refuses-a-piped-key-that-it-would-use`.
+**Cost.** None.
 
-**Found by** an independent test of the fixes to scripts and backups.
+**Test.** `the_cluster_flag_may_name_the_submitters_file_or_a_piped_key` has this case and its sibling. It failed before, and so did the reproduction.
+
+**Found by.** An independent test of the fixes to scripts and backups.

@@ -1,11 +1,13 @@
-# Under a task account, a script's `--cluster` is refused though it names the submitter's own file (open)
+# Under a task account, a script's `--cluster` was refused though it named the submitter's own file
 
-**Showed.** A script that was submitted with `--export=NONE` set `PACTFS_CLUSTER` to the very path with which it was submitted, and passed that to `--cluster`. Its commands failed with `Permission denied`. So they did if it was submitted with a relative name of that file.
+**Showed.** A script that was submitted with `--export=NONE` gave `--cluster` the very path with which it had been submitted, and its commands failed.
 
-**Cause.** `check_typed_cluster` excuses only the name that the script inherited, and a task account cannot read a key.
+**Cause.** Only the name that the script had inherited was excused, and a task account cannot read a key.
 
-**Fix.** None yet. `sbatch` could pass on the absolute name of its own file, whatever `--export` says. Until then, leave out the flag.
+**Fix.** `sbatch` passes on the absolute name of its own file, whatever `--export` says.
 
-**Test.** `bugs/open/script-refuses-its-submitters-own-cluster-flag`.
+**Cost.** None.
 
-**Found by** an independent test of the fixes to scripts and backups.
+**Test.** `the_cluster_flag_may_name_the_submitters_file_or_a_piped_key` has this case and its sibling. It failed before, and so did the reproduction.
+
+**Found by.** An independent test of the fixes to scripts and backups.

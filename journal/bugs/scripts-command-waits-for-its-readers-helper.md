@@ -1,11 +1,13 @@
-# In a batch script, a file command waits for, or kills, the helpers of a process substitution (open)
+# In a batch script, a file command waited for, or killed, the helpers of a process substitution
 
-**Showed.** `pactfs cat /in > >(sleep 1; (wc -l <&0 > lines &))` never ended. `pactfs put - /out < <(producer)`, with over 1 MiB, killed a daemon that the producer had started. Outside a script neither happens.
+**Showed.** `pactfs cat /in > >(sleep 1; (wc -l <&0 > lines &))` never ended. `pactfs put - /out < <(producer)` killed a daemon that the producer had started.
 
-**Cause.** `repeat_in_script` runs the command as `run` does, as a subreaper. `Descendants::adopt` spares the children that it has then, but their orphans count as the command's. It waits for the reader while it holds the pipe open itself.
+**Cause.** It ran itself again as `run` runs a command, as a subreaper, and so took those orphans for its own.
 
-**Fix.** None yet. A file command starts no processes, so it need wait only for its own child.
+**Fix.** A file command starts no processes, so it waits only for its one child.
 
-**Test.** [A script](../../bugs/open/scripts-command-waits-for-its-readers-helper), which is expected to fail.
+**Cost.** None.
+
+**Test.** `a_file_command_leaves_the_helpers_of_a_process_substitution_alone`, which failed before.
 
 **Found by.** An independent test of the clients.

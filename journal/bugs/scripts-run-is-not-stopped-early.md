@@ -1,11 +1,13 @@
-# In a batch script, `pactfs run` does not stop a command that can no longer commit (open)
+# In a batch script, `pactfs run` did not stop a command that could no longer commit
 
-**Showed.** Another client replaced a file that the command had read, after it had written. It ran on for its whole 20 s, and lost at the commit. Outside a script it gets `TERM` within two seconds.
+**Showed.** Another client replaced a file that the command had read. It ran on for 20 s, and lost at the commit.
 
-**Cause.** Neither `run_in_script` nor the worker's `Caller::begin` watches the transaction, and `run_in_script` waits only for its command.
+**Cause.** Nobody watched the transaction, which the worker owns.
 
-**Fix.** None yet. The worker should watch it, and `run` should stop its command when it ends.
+**Fix.** `run` has the worker watch it, and asks four times a second. Once it has lost, the command gets `TERM`, and is tried again if `--retries` allows.
 
-**Test.** [A script](../../bugs/open/scripts-run-is-not-stopped-early), which is expected to fail.
+**Cost.** Those calls on the run's socket.
+
+**Test.** `run_stops_a_command_that_can_no_longer_commit_and_tries_it_again`, which failed before.
 
 **Found by.** An independent test of the clients.

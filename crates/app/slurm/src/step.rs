@@ -25,7 +25,7 @@ pub struct Carried {
     pub step: u64,
     /// Whether the streams of that `srun` are a terminal, whose session it leads.
     pub has_pty: bool,
-    /// Whether a transaction commits if it exits 0.
+    /// Whether a transaction may commit its work if it exits 0.
     pub decides_commit: bool,
 }
 
@@ -47,10 +47,10 @@ impl Carried {
 }
 
 impl Verdict {
-    /// Call it before the command starts.
-    pub async fn ask_later(is_from_login_node: bool) -> Result<Self> {
+    /// Call it before the command starts. A step from a login node gives the folder that it runs in.
+    pub async fn ask_later(visited: Option<String>) -> Result<Self> {
         let Some(link) = RunLink::from_env() else { return Ok(Self(None)) };
-        Ok(Self(Some(link.begin_step(is_from_login_node).await?)))
+        Ok(Self(Some(link.begin_step(visited).await?)))
     }
 
     /// Gives the command's `code` back, unless the worker knows better.

@@ -19,7 +19,7 @@ use pactfs_client::{CLUSTER_VARIABLE, Files, TRANSACTION_CLUSTER_VARIABLE, TRANS
 use pactfs_mount::{Mount, Scope};
 use pactfs_types::coordinator::Watch;
 use pactfs_types::{Error, ErrorKind};
-use pactfs_worker::{Descendants, MOUNT_VARIABLE, RunLink, WAITING_NAME, mount_variables};
+use pactfs_worker::{Descendants, LentTransactions, MOUNT_VARIABLE, RunLink, WAITING_NAME, mount_variables};
 use rustix::process::Pid;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
@@ -31,6 +31,8 @@ use crate::replay::{Input, Stdin};
 
 /// After this long, the user is told why we have not exited though the command has.
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(5);
+/// In a script, the worker is asked this often whether the transaction can still commit.
+const CHECK_GAP: Duration = Duration::from_millis(250);
 const FILE_COMMAND_RETRIES: u32 = 50;
 const REPLAY_FAILED: &str =
     "cannot keep stdin for a retry, so nothing changed; give a file as stdin, or free some of $TMPDIR";
@@ -60,6 +62,8 @@ pub struct RunArgs {
     task_site: Option<PathBuf>,
     #[arg(skip)]
     has_own_mounts: bool,
+    #[arg(skip)]
+    is_file_command: bool,
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
@@ -77,9 +81,8 @@ impl RunArgs {
             return block_on(Threads::Many, self.mount_joined(txn));
         }
         let mut stdin = if self.retries > 0 { Stdin::repeatable().context(REPLAY_FAILED)? } else { Stdin::Inherited };
-        if let Some(link) = context.run_link() {
-            return self
-                .run_in_script(link, stdin, |status| anyhow!("the command failed ({status}), so nothing changed"));
+        if let Some(link) = context.run_link()? {
+            return self.run_in_script(link, stdin);
         }
         context.with_client(Threads::Many, async |client| {
             let mut interrupt = signal(SignalKind::interrupt())?;
@@ -113,30 +116,63 @@ impl RunArgs {
             FILE_COMMAND_RETRIES
         };
         let command = Vec::from_iter(["/proc/self/exe".into()].into_iter().chain(std::env::args_os().skip(1)));
-        // It has said why it failed.
-        Self { retries, command, ..Self::default() }.run_in_script(link, stdin, |status| exit_as(status))
+        Self { retries, command, is_file_command: true, ..Self::default() }.run_in_script(link, stdin)
     }
 
-    fn run_in_script(&self, link: RunLink, mut stdin: Stdin, failed: fn(ExitStatus) -> anyhow::Error) -> Result<()> {
+    fn run_in_script(&self, link: RunLink, mut stdin: Stdin) -> Result<()> {
         pactfs_client::check_script_names_no_other_cluster()?;
         block_on(if self.mount { Threads::Many } else { Threads::One }, async {
             let (mut transactions, mut conflicts) = (link.transactions().await?, 0);
             loop {
                 let (socket, mut command) = (transactions.begin().await?, self.command());
                 command.stdin(stdin.start().context(REPLAY_FAILED)?).env(TRANSACTION_VARIABLE, &socket);
-                let (mut running, mounted) = self.spawn(command, Files::join(&socket), &socket).await?;
-                let status = Mounted::finish(mounted, running.wait().await?).await?;
-                if !status.success() {
-                    return Err(failed(status));
+                let mut running = None;
+                let ran = match self.is_file_command {
+                    true => run_file_command(command),
+                    false => self.supervise_in_script(command, &socket, &mut transactions, &mut running).await,
+                };
+                let committed = match ran {
+                    Ok(()) => {
+                        stdin.stop().context(REPLAY_FAILED)?;
+                        transactions.commit().await.map_err(anyhow::Error::from)
+                    }
+                    failed => failed,
+                };
+                match committed {
+                    Err(error) if is_conflict(&error) && conflicts < self.retries => conflicts += 1,
+                    committed => return committed,
                 }
+                running.iter_mut().for_each(|running| running.descendants.kill_all());
                 stdin.stop().context(REPLAY_FAILED)?;
-                match transactions.commit().await {
-                    Err(error) if error.kind == ErrorKind::Conflict && conflicts < self.retries => conflicts += 1,
-                    committed => return Ok(committed?),
-                }
                 back_off(conflicts).await;
             }
         })
+    }
+
+    /// As [`supervise`](Self::supervise), for a transaction that the script's worker owns. It fails if the command does.
+    async fn supervise_in_script(
+        &self,
+        command: Command,
+        socket: &Path,
+        transactions: &mut LentTransactions,
+        running: &mut Option<RunningCommand>,
+    ) -> Result<()> {
+        transactions.check().await?;
+        let (started, mounted) = self.spawn(command, Files::join(socket), socket).await?;
+        let running = running.insert(started);
+        let descendants = running.descendants.clone();
+        let mut exiting = std::pin::pin!(running.wait());
+        let status = loop {
+            match tokio::time::timeout(CHECK_GAP, &mut exiting).await {
+                Ok(status) => break status?,
+                Err(_) => transactions.check().await.inspect_err(|_| descendants.terminate_all())?,
+            }
+        };
+        let finished = Mounted::finish(mounted, status).await;
+        // When a transaction ends under a command, the command fails too, and is not to blame.
+        transactions.check().await?;
+        ensure!(finished?.success(), "the command failed ({status}), so nothing changed");
+        Ok(())
     }
 
     /// It leaves the command in `running`, so that a retry can kill what remains of it.
@@ -230,9 +266,7 @@ impl RunArgs {
         txn: Files,
         socket: &Path,
     ) -> Result<(RunningCommand, Option<Mounted>)> {
-        // Our parent may have left this signal ignored or blocked, and then we would not hear of the command's end.
-        drop(signal(SignalKind::child())?);
-        nix::sys::signal::SigSet::from(nix::sys::signal::SIGCHLD).thread_unblock()?;
+        hear_of_exits()?;
         let (mut mounted, mut real_dir) = (None, None);
         let real_site = self.task_site.as_deref().and_then(|site| site.canonicalize().ok());
         if let Some(mut dir) = inherited_mount(socket).filter(|_| self.mount) {
@@ -275,6 +309,20 @@ impl RunArgs {
         let child = command.spawn().with_context(|| format!("cannot run {}", self.command[0].display()))?;
         Ok((RunningCommand { command: Some(Pid::from_child(&child)), descendants }, mounted))
     }
+}
+
+/// Our parent may have left this signal ignored or blocked, and then we would not hear of the command's end.
+fn hear_of_exits() -> Result<()> {
+    drop(signal(SignalKind::child())?);
+    Ok(nix::sys::signal::SigSet::from(nix::sys::signal::SIGCHLD).thread_unblock()?)
+}
+
+/// A file command starts no processes. Any others below us are those of a process substitution, and not ours to wait for.
+fn run_file_command(mut command: Command) -> Result<()> {
+    hear_of_exits()?;
+    let status = command.status().context("cannot run pactfs again")?;
+    // It has said why it failed.
+    if status.success() { Ok(()) } else { exit_as(status) }
 }
 
 /// Rivals that collided once would otherwise keep in step.

@@ -1,11 +1,12 @@
 //! Slurm's commands. Each is a link to this program, which tells by its own name which is meant.
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use pactfs_client::CLUSTER_VARIABLE;
+use pactfs_client::{CLUSTER_VARIABLE, SCRIPT_CLUSTER_VARIABLE};
 use pactfs_host::Host;
 use pactfs_job_api::ScriptClient;
 use pactfs_slurm::{COMMANDS, Login};
@@ -63,6 +64,14 @@ impl Login for Caller {
         ensure!(cluster.is_some(), "no cluster was named; set {CLUSTER_VARIABLE} to your client.toml");
         let timeout = ScriptClient::TIMEOUT;
         Ok(Context { cluster, timeout, json: false }.jobs(timeout)?.scripts())
+    }
+
+    fn own_keys(&self) -> Option<(&'static str, OsString)> {
+        let files = match RunLink::from_env() {
+            Some(_) => std::env::var_os(SCRIPT_CLUSTER_VARIABLE)?,
+            None => std::path::absolute(std::env::var_os(CLUSTER_VARIABLE)?).ok()?.into(),
+        };
+        Some((SCRIPT_CLUSTER_VARIABLE, files))
     }
 
     fn check_outside_transaction(&self, what: &str) -> Result<()> {

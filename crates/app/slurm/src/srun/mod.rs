@@ -105,16 +105,18 @@ pub async fn run(words: &[OsString], login: &dyn Login) -> Result<u8> {
     // A step has the same flags wherever it is started, and a job has others.
     let flags = match parse::<Flags>(words) {
         Ok(flags) if own_job.is_some() || flags.step.jobid.is_some() => flags,
-        Err(error) if own_job.is_some() => return Err(error),
-        as_step => match (parse::<remote::Flags>(words)?, as_step) {
-            (flags, Err(error)) if flags.names_job() => return Err(error.context("with --jobid it is a step")),
-            (flags, _) => return remote::submit(flags, login).await,
+        as_step => match (parse::<remote::Flags>(words), as_step) {
+            (Ok(flags), Err(error)) if own_job.is_some() || flags.names_job() => {
+                return Err(error.context("this is a step of a running job, and that flag is for a job of its own"));
+            }
+            (Err(_), Err(error)) if own_job.is_some() => return Err(error),
+            (flags, _) => return remote::submit(flags?, login).await,
         },
     };
     let named = flags.step.jobid.or(own_job.map(ScriptRef::from)).expect("one was found above");
     match own_job.filter(|&job| named == job.into() && env::var_os(ALLOCATION_VARIABLE).is_none()) {
         Some(job) => {
-            let verdict = Verdict::ask_later(false).await?;
+            let verdict = Verdict::ask_later(None).await?;
             verdict.on(run_step(flags, job, None, login)?).await
         }
         None => remote::attach(&flags, words, named, login).await,

@@ -5,7 +5,7 @@
 //!
 //! A step that fails or is told to end may be tried again, so none of its processes outlives `srun`. If `srun` dies, they are
 //! killed at once. What a successful step leaves in the background runs on, since it may be a `>(gzip)` that is still writing.
-//! The command of an atomic job [waits for that](super::remains).
+//! In an atomic job, a command from a login node [waits for that](super::remains).
 
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};

@@ -1,4 +1,4 @@
-//! The end of an atomic job's command. As in an atomic script, all that it has started must end before it commits.
+//! The end of a command from a login node, in an atomic job. As in an atomic script, all that it has started must end before it commits.
 //!
 //! The worker cannot see to that. A terminal has a session of its own, so the worker would kill its processes as daemons. The
 //! leader of that session is `srun`, which waits with us, so the kernel hangs nobody up when the command exits.

@@ -60,6 +60,7 @@ impl Submission {
         if needs::wants_whole_worker(flags) {
             needs::take_whole_worker(flags, &mut self.spec, &client.overview().await?)?;
         }
+        self.environment.extend(login.own_keys().map(|(name, files)| (name.into(), files)));
         let assignment = |(name, value): (OsString, OsString)| [name.into_vec(), value.into_vec()].join(&b'=').into();
         self.body.environment = self.environment.into_iter().map(assignment).collect();
         let id = client.submit(self.spec, self.body).await.context(failure)?;

@@ -142,10 +142,12 @@ impl FarEnd {
             self.say(start, note).await;
         }
         // A job's own command is judged with the job.
-        let verdict = if self.is_step() { Verdict::ask_later(true).await? } else { Verdict::default() };
+        let verdict = match self.is_step() {
+            true => Verdict::ask_later(Some(std::env::current_dir()?.to_string_lossy().into_owned())).await?,
+            false => Verdict::default(),
+        };
         let exits = signal(SignalKind::child())?;
-        let carried =
-            Carried { step, has_pty: start.has_pty, decides_commit: self.is_in_transaction && !self.is_step() };
+        let carried = Carried { step, has_pty: start.has_pty, decides_commit: self.is_in_transaction };
         let running = Running::start(self.command(start, carried)?, start, size)?;
         let code = self.relay(running, exits).await;
         verdict.on(code).await

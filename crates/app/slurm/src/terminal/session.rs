@@ -20,7 +20,7 @@ use pactfs_types::{Error, ErrorKind};
 use tokio::signal::unix::{self, SignalKind};
 
 use super::tty::{Blocking, RawMode, WindowSize};
-use super::{STDERR, STDIN, STDOUT, Start, Wire};
+use super::{HUNG_UP, STDERR, STDIN, STDOUT, Start, Wire};
 use crate::login::Login;
 
 /// A job that starts sooner is not said to wait.
@@ -114,7 +114,9 @@ impl Session {
         let step_ending = async {
             let mut mine = wire.mine.subscribe();
             _ = mine.wait_for(|state| state.exit.is_some() || state.has_hung_up).await;
-            wire.when(|state| state.exit).await
+            let code = wire.when(|state| state.exit).await;
+            // Unless we have repeated it, the output may not be saved.
+            if code == 0 && wire.mine.borrow().exit.is_none() { HUNG_UP } else { code }
         };
         let closing = tokio::select! {
             biased;

@@ -39,6 +39,8 @@ pub(crate) struct CheckedSpec {
 /// Makes the events for one batch's requests.
 pub(crate) struct Admission<'a> {
     table: &'a ScriptTable,
+    /// The one in force.
+    pub format: Format,
     next_id: ScriptId,
     /// What this batch adds.
     weights: FxHashMap<Identity, u64>,
@@ -82,6 +84,7 @@ impl<'a> Admission<'a> {
     pub fn new(table: &'a ScriptTable) -> Self {
         Self {
             table,
+            format: formats::in_force(),
             next_id: ScriptId(table.last_id.0 + 1),
             weights: FxHashMap::default(),
             submitted: Vec::new(),
@@ -129,7 +132,7 @@ impl<'a> Admission<'a> {
         let of_batch = of_batch.filter(|it| it.is_called(&submitter.name, name));
         let earlier = of_batch.chain(self.table.namesakes_before(&submitter.name, name, self.next_id));
         // An earlier release, to which the cluster may go back, hands nothing over when a singleton is cancelled.
-        let namesakes = match formats::in_force() >= Format(9) {
+        let namesakes = match self.format >= Format(9) {
             true => back_to_singleton(earlier),
             false => earlier.map(|it| Dependency { condition: Condition::AfterAny, on: it.id.into() }).collect(),
         };

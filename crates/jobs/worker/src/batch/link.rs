@@ -23,15 +23,17 @@ pub(super) enum RunRequest {
     Begin,
     /// Answered by `Committed`.
     Commit,
-    /// Answered by `StepBegun`. A visitor is the sender with all of its descendants. Since format 9.
+    /// Answered by `StepBegun`. If it has `visited` a folder, the sender and its descendants are a visitor. Since format 9.
     BeginStep {
-        is_visitor: bool,
+        visited: Option<String>,
     },
     /// From the same process, with the `mark` that it was given. Answered by `Committed`. Since format 9.
     EndStep {
         mark: u64,
         has_succeeded: bool,
     },
+    /// Fails if this connection's transaction can no longer commit, and has that watched. Answered by `Committed`. Since format 9.
+    Check,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub(super) enum RunResponse {
     Scheduler(ScriptResponse),
     /// With the name of the socket on which the transaction is shared, beside the run's own.
     Begun(String),
+    /// Or whatever else was asked for is so.
     Committed,
     /// Since format 9.
     StepBegun(u64),
@@ -86,9 +89,9 @@ impl RunLink {
         Ok(LentTransactions { connection: self.connect().await?, link: self })
     }
 
-    /// Call it before a step's command starts. A step from a login node is a visitor.
-    pub async fn begin_step(self, is_visitor: bool) -> Result<BegunStep> {
-        match call(&mut self.connect().await?, RunRequest::BeginStep { is_visitor }).await? {
+    /// Call it before a step's command starts. A step from a login node gives the folder that it runs in.
+    pub async fn begin_step(self, visited: Option<String>) -> Result<BegunStep> {
+        match call(&mut self.connect().await?, RunRequest::BeginStep { visited }).await? {
             RunResponse::StepBegun(mark) => Ok(BegunStep { link: self, mark }),
             _ => Err(unexpected()),
         }
@@ -119,6 +122,11 @@ impl LentTransactions {
             RunResponse::Begun(name) => Ok(self.link.socket.with_file_name(name)),
             _ => Err(unexpected()),
         }
+    }
+
+    /// Fails if the transaction is known to have lost. From the first call on, the coordinator watches for that.
+    pub async fn check(&mut self) -> Result<()> {
+        call(&mut self.connection, RunRequest::Check).await.map(drop)
     }
 
     pub async fn commit(&mut self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! One run's folder, environment, mount and process.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
@@ -110,6 +111,8 @@ impl PreparedRun {
             account: home.account,
             trouble: trouble.clone(),
             steps: steps.clone(),
+            tenancy: home.tenancy.clone(),
+            site: site.clone(),
         };
         let socket = RunSocket::serve(&host, rights)?;
         let fence = run_fence(&processes.work_directory.cluster, &run.warrant);
@@ -238,10 +241,12 @@ impl PreparedRun {
             }
         }
         let path = work_directory.path_for_script(all.iter().rfind(|(name, _)| name == "PATH").map(|it| &*it.1));
-        let cluster = all.iter().rfind(|(name, _)| name == CLUSTER_VARIABLE).map(|it| it.1.clone());
+        let lists = all.iter().filter(|(name, _)| name == CLUSTER_VARIABLE || name == SCRIPT_CLUSTER_VARIABLE);
+        let keys = BTreeSet::from_iter(lists.flat_map(|(_, list)| list.as_bytes().split(|&byte| byte == b'\n')));
+        let keys = OsStr::from_bytes(&Vec::from_iter(keys).join(&b'\n')).to_owned();
         let mut set = |name: &str, value: OsString| all.push((name.into(), value));
         set("PATH", path);
-        set(SCRIPT_CLUSTER_VARIABLE, cluster.unwrap_or_default());
+        set(SCRIPT_CLUSTER_VARIABLE, keys);
         set(SCRIPT_VARIABLE, self.socket.path.clone().into());
         set(RUN_VARIABLE, self.fence.clone().into());
         set(TROUBLE_VARIABLE, self.trouble.reports.clone().into());

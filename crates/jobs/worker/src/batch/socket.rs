@@ -10,10 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use pactfs_client::{Client, JoinConnection, Sharing, ShortPath, Transaction, WaryListener};
 use pactfs_host::{Host, Task};
 use pactfs_job_api::ScriptClient;
 use pactfs_job_api::scripts::{SCRIPT_BYTES_MAX, ScriptRequest, TERMINAL_STATE_BYTES_MAX};
+use pactfs_types::coordinator::Watch;
+use pactfs_types::site::Site;
 use pactfs_types::{Error, Result, TxnId, wire};
 use tokio::net::UnixListener;
 use tokio::sync::{Semaphore, watch};
@@ -22,10 +25,9 @@ use tokio::task::JoinSet;
 use super::link::{ENCODING, RunRequest, RunResponse};
 use super::steps::Steps;
 use super::trouble::CommandTrouble;
+use crate::accounts::Tenancy;
 use crate::context::Processes;
 
-/// Further commands wait in the socket's backlog.
-const CONNECTIONS_MAX: usize = 128;
 /// With the size of one, this bounds the memory that a run can make its worker hold.
 const REQUESTS_AT_ONCE_MAX: usize = 8;
 const REQUEST_BYTES_MAX: usize = 2 * SCRIPT_BYTES_MAX;
@@ -43,6 +45,8 @@ pub(super) struct RunRights {
     pub account: Option<u32>,
     pub trouble: Arc<CommandTrouble>,
     pub steps: Arc<Steps>,
+    pub tenancy: Option<Arc<Tenancy>>,
+    pub site: Site,
 }
 
 /// Dropping it cuts the commands off, and aborts their transactions.
@@ -72,11 +76,13 @@ impl RunSocket {
 
 async fn accept(listener: WaryListener, rights: Arc<RunRights>) {
     let (mut connections, turns) = (JoinSet::new(), Arc::new(Semaphore::new(REQUESTS_AT_ONCE_MAX)));
+    // Commands may wait for each other, as the inputs of `paste` do, so every process that a run may have gets a connection.
+    let connections_max = rights.processes.work_directory.limits.processes as usize;
     for number in 0.. {
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
-            accepted = listener.0.accept(), if connections.len() < CONNECTIONS_MAX => {
+            accepted = listener.0.accept(), if connections.len() < connections_max => {
                 let process = accepted.as_ref().ok().and_then(|(stream, _)| stream.peer_cred().ok()?.pid());
                 let caller = Caller { rights: rights.clone(), number, process, open: None, last_tried: None, _connected: rights.trouble.callers.subscribe() };
                 match accepted.and_then(|(stream, _)| JoinConnection::with_participant(stream)) {
@@ -135,11 +141,24 @@ impl Caller {
             RunRequest::Begin => {
                 self.begin().await.inspect_err(|error| self.rights.trouble.note(error)).map(RunResponse::Begun)
             }
-            RunRequest::BeginStep { is_visitor } => {
-                Ok(RunResponse::StepBegun(self.rights.steps.begin(self.process.filter(|_| is_visitor))))
+            RunRequest::BeginStep { visited } => {
+                if let Some((folder, tenancy)) = visited.as_ref().zip(self.rights.tenancy.as_ref())
+                    && self.rights.site.within(folder).is_none()
+                {
+                    // As in the run's own folder, what it leaves there is results.
+                    let (folder, tenancy) = (PathBuf::from(folder), tenancy.clone());
+                    let spared = Host::current().blocking(move || tenancy.spare(&folder)).await;
+                    spared.map_err(|error| Error::unavailable(error.to_string()))?;
+                }
+                Ok(RunResponse::StepBegun(self.rights.steps.begin(self.process.filter(|_| visited.is_some()))))
             }
             RunRequest::EndStep { mark, has_succeeded } => {
                 self.rights.steps.end(self.process, mark, has_succeeded).await.map(|()| RunResponse::Committed)
+            }
+            RunRequest::Check => {
+                let (txn, _) = self.open.as_ref().ok_or_else(|| Error::invalid("no transaction has begun"))?;
+                txn.watch(Watch::OnceWritten);
+                txn.ended().now_or_never().transpose().map(|_| RunResponse::Committed)
             }
             RunRequest::Commit => {
                 self.note_failed_read();

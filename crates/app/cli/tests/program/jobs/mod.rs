@@ -46,6 +46,7 @@ mod rights;
 mod round_trips;
 mod scheduling;
 mod script_accounts;
+mod script_commands;
 mod script_faults;
 mod script_limits;
 mod script_log;

@@ -107,6 +107,7 @@ fn an_atomic_script_fails_with_a_visitor_that_had_changed_something_but_not_with
         ("cat own", cut_short, "COMPLETED"),
         ("echo half > table", cut_short, "FAILED"),
         ("echo half | pactfs put - /ada/table", cut_short, "FAILED"),
+        ("exec > table 2>&1; (sleep 1; echo whole) & exit 0", "", "COMPLETED"),
         ("rm own; exit 1", "", "FAILED"),
         ("echo whole > table; exit 0", "", "COMPLETED"),
     ] {
@@ -118,4 +119,13 @@ fn an_atomic_script_fails_with_a_visitor_that_had_changed_something_but_not_with
         check_ends(&rig, &id, &[&format!("JobState={state}"), "Restarts=0 "]);
     }
     eventually("the last one's file was there", || read(&rig, "table") == "whole\n");
+}
+
+#[test]
+fn the_results_of_a_step_that_works_in_tmp_are_not_taken_for_leftovers() {
+    let Some(rig) = rig(1) else { return };
+    let name = format!("pactfs-test-{}", rand::random::<u64>());
+    as_ada(&rig, &format!("salloc -Q -D / srun -D /tmp touch {name} /dev/shm/{name}"));
+    eventually("its leftovers were removed", || !std::path::Path::new("/dev/shm").join(&name).exists());
+    std::fs::remove_file(format!("/tmp/{name}")).expect("its result is still there");
 }

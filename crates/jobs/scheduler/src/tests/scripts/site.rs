@@ -143,7 +143,9 @@ impl Site {
         let nonce = self.next_serial();
         let mut events =
             Vec::from_iter(self.step(|board| board.draft_script_events(|| !nonce)).into_iter().map(|it| it.event));
-        let admitted = request(&mut Admission::new(&self.board.scripts.table), nonce).map(|event| events.extend(event));
+        let mut admission = Admission::new(&self.board.scripts.table);
+        admission.format = pactfs_types::Formats::KNOWN.newest;
+        let admitted = request(&mut admission, nonce).map(|event| events.extend(event));
         self.unheard = Some(ScriptBatch { at_ms: self.now.wall_ms, events }).filter(|batch| !batch.events.is_empty());
         self.log.extend(self.unheard.as_ref().map(encode));
         admitted.map(|()| nonce)

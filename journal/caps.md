@@ -1,0 +1,20 @@
+# Holding a cap
+
+## The problem
+
+Caps on cores and reservations of workers did not know of each other. A wide script that was kept out by a cap reserved nothing, and [starved](bugs/narrow-scripts-starve-a-wide-one-at-a-cap.md).
+One that had reserved a worker counted as if it ran, so [nothing of its queue was backfilled](bugs/reservation-fills-a-cap-that-nothing-uses.md).
+
+## The options
+
+| option | against |
+|---|---|
+| Reservations do not count against caps | Narrow scripts on other workers fill the cap, and the reserved worker idles for a script that may not start. |
+| A script at a cap reserves a worker | It idles a worker that it does not lack, and one user's cap would hold up the others. |
+| It holds the cap, and nothing else starts | Cores idle for as long as the longest script runs. |
+| **It holds the cap, and scripts that will have ended in time are backfilled** | It needs the time by which the cap has room. |
+
+Only the last was built, and its effect on the use of cores was not measured. The time comes from a worker's timetable, with the cap for its size, and is kept until the next tick.
+A hold is lifted whenever a run ends, and at each tick. It is taken again only if it is still that line's turn, so fair sharing decides as before.
+
+A worker's gap also takes long scripts on cores that the wide one will not need. A cap does not, since fewer cores than the wide one's width are idle.
