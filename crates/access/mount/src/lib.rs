@@ -20,7 +20,7 @@
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
 //! | `attributes`, `groups`, `fault` | stats, owners and errors as POSIX has them |
-//! | `oversight` | what a worker asks of a script's mount, for each step |
+//! | `oversight`, `change_listener` | what a worker asks of a script's mount, for each step |
 //! | `trouble` | calls that have failed through no fault of their program's |
 
 mod acls;
@@ -29,6 +29,7 @@ mod attributes;
 mod base;
 mod blind_appends;
 mod call;
+mod change_listener;
 mod changes;
 mod commits;
 mod copying;

@@ -1,22 +1,14 @@
 //! What a worker may learn of a script's mount while that is in use, so as to judge each step by itself.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 
 use crate::nodes::Node;
 use crate::tree::Tree;
 
-/// The requests that change something. Bytes can be written only after one of them, or after an `open` for writing.
-const CHANGES: [&str; 11] =
-    ["create", "link", "mkdir", "mknod", "removexattr", "rename", "rmdir", "setattr", "setxattr", "symlink", "unlink"];
-
 /// It does not keep its mount alive.
 pub struct Oversight(pub(crate) Weak<Tree>);
-
-/// Whoever is told which threads change the mount.
-#[derive(Default)]
-pub struct ChangeListener(OnceLock<Box<dyn Fn(u32) + Send + Sync>>);
 
 impl Oversight {
     /// How many writes have been lost or calls have met trouble so far, and the last of those.
@@ -39,19 +31,5 @@ impl Oversight {
     /// Has `listener` called with each thread that is about to change something.
     pub fn on_change(&self, listener: impl Fn(u32) + Send + Sync + 'static) {
         _ = self.0.upgrade().map(|tree| tree.trouble.changes.0.set(Box::new(listener)));
-    }
-}
-
-impl ChangeListener {
-    pub fn note_request(&self, name: &str, thread: u32) {
-        if let Some(listener) = self.0.get().filter(|_| CHANGES.contains(&name)) {
-            listener(thread);
-        }
-    }
-
-    pub fn note_open(&self, flags: i32, thread: u32) {
-        if let Some(listener) = self.0.get().filter(|_| flags & (nix::libc::O_ACCMODE | nix::libc::O_TRUNC) != 0) {
-            listener(thread);
-        }
     }
 }

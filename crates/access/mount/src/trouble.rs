@@ -21,7 +21,7 @@ pub struct Trouble {
     pub interruption: SetOnce<Error>,
     /// How many there have been, with the lost writes, and the last.
     pub tally: parking_lot::Mutex<(u64, String)>,
-    pub changes: crate::oversight::ChangeListener,
+    pub changes: crate::change_listener::ChangeListener,
 }
 
 impl Trouble {

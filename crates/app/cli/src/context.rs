@@ -60,24 +60,9 @@ impl Context {
     }
 
     /// The way to the worker of the batch script that this process runs in, unless `--cluster` names another file.
-    ///
-    /// A script's commands need no file, so they take one that they cannot read for their submitter's. That will not do for
-    /// another name that `--cluster` gives.
-    pub fn run_link(&self) -> Result<Option<RunLink>> {
+    pub fn run_link(&self) -> Option<RunLink> {
         let inherited = std::env::var_os(CLUSTER_VARIABLE).map(PathBuf::from);
-        let link = RunLink::from_env().filter(|_| self.cluster.is_none() || self.cluster == inherited);
-        if let Some(named) = self.cluster.as_ref().filter(|_| link.is_some())
-            && let Some(submitted) = std::env::var_os(pactfs_client::SCRIPT_CLUSTER_VARIABLE)
-            && !submitted.to_string_lossy().lines().any(|file| named == std::path::Path::new(file))
-            && !(named.is_file() && self.config().is_ok())
-            && crate::commands::Arguments::is_cluster_typed()
-        {
-            anyhow::bail!(
-                "cannot read {} as a client.toml; leave out --cluster to act on this script's",
-                named.display()
-            );
-        }
-        Ok(link)
+        RunLink::from_env().filter(|_| self.cluster.is_none() || self.cluster == inherited)
     }
 
     /// Runs `work` within the transaction that this process was started under, or else on the cluster.

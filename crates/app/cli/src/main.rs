@@ -46,7 +46,7 @@ fn main() -> ExitCode {
         return code.into();
     }
     let arguments = Arguments::of_this_process();
-    let done = arguments.command.run(&arguments.context);
+    let done = arguments.check_typed_cluster().and_then(|()| arguments.command.run(&arguments.context));
     done.map_or_else(complain, |()| 0).into()
 }
 

@@ -47,7 +47,7 @@ pub enum FileCommand {
 
 impl FileCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        if let Some(link) = context.run_link()?.filter(|_| joined_socket().is_none()) {
+        if let Some(link) = context.run_link().filter(|_| joined_socket().is_none()) {
             let input = match &self {
                 Self::Put(put) => put.input(),
                 Self::Write(_) => Input::Stdin,

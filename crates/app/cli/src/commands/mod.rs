@@ -87,11 +87,24 @@ impl Arguments {
         }
     }
 
-    /// Whether `--cluster` was on the command line, and not only in the environment.
-    pub fn is_cluster_typed() -> bool {
-        Self::command()
-            .try_get_matches()
-            .is_ok_and(|given| given.value_source("cluster") == Some(ValueSource::CommandLine))
+    /// A script's commands need no file, so they take one that they cannot read for their submitter's. That will not do for
+    /// another name that `--cluster` gives.
+    pub fn check_typed_cluster(&self) -> Result<()> {
+        let submitted = std::env::var_os(pactfs_client::SCRIPT_CLUSTER_VARIABLE);
+        let is_typed = |given: clap::ArgMatches| given.value_source("cluster") == Some(ValueSource::CommandLine);
+        if let Some((named, submitted)) = self.context.cluster.as_ref().zip(submitted)
+            && matches!(self.command, Command::File(_) | Command::Run(_))
+            && self.context.run_link().is_some()
+            && !submitted.to_string_lossy().lines().any(|file| named == std::path::Path::new(file))
+            && !(named.is_file() && self.context.config().is_ok())
+            && Self::command().try_get_matches().is_ok_and(is_typed)
+        {
+            anyhow::bail!(
+                "cannot read {} as a client.toml; leave out --cluster to act on this script's",
+                named.display()
+            );
+        }
+        Ok(())
     }
 }
 

@@ -81,7 +81,7 @@ impl RunArgs {
             return block_on(Threads::Many, self.mount_joined(txn));
         }
         let mut stdin = if self.retries > 0 { Stdin::repeatable().context(REPLAY_FAILED)? } else { Stdin::Inherited };
-        if let Some(link) = context.run_link()? {
+        if let Some(link) = context.run_link() {
             return self.run_in_script(link, stdin);
         }
         context.with_client(Threads::Many, async |client| {

@@ -3,6 +3,7 @@
 //! Every step is run by [`run_step`], on its worker. A call from outside only has its streams [carried](crate::terminal) to one there.
 
 mod cores;
+mod flags;
 mod reaper;
 mod relay;
 mod remains;
@@ -18,79 +19,17 @@ use std::process::Command;
 use std::sync::Arc;
 use std::{env, io};
 
-use anyhow::{Context, Result, bail, ensure};
-use clap::{ArgAction, Parser};
+use anyhow::{Context, Result};
 use pactfs_job_api::scripts::{ArrayTask, SERVE_TERMINAL_FLAG, ScriptId, ScriptRef, ScriptSpec, ScriptStatus};
 use rustix::fs::Access;
 
 use self::cores::HeldCores;
-use self::step_flags::StepFlags;
-use crate::environment::{ALLOCATION_VARIABLE, EXPORT_VARIABLE, Environment, exported_to_step, starts_with, variable};
-use crate::flags::{one_node, parse, positive};
+use self::flags::Flags;
+use crate::environment::{ALLOCATION_VARIABLE, Environment, exported_to_step, starts_with, variable};
+use crate::flags::parse;
 use crate::login::Login;
 use crate::step::{CANNOT_START, Carried, Verdict, next_step, step_variables};
-use crate::syntax::{gres, memory};
 use crate::terminal::far_end;
-
-/// In Slurm these change what a step reads or prints, or where it runs.
-const REFUSED_VARIABLES: [&str; 5] =
-    ["SLURM_LABELIO", "SLURM_STDINMODE", "SLURM_REMOTE_CWD", "SLURM_TASK_PROLOG", "SLURM_TASK_EPILOG"];
-
-/// Run one task within a job
-#[derive(Parser)]
-#[command(name = "srun", after_help = "Example:\n  srun -n1 --cpus-per-task=4 samtools sort -@4 -o out.bam in.bam")]
-pub struct Flags {
-    /// Only 1
-    #[arg(short, long, value_name = "N", env = "SLURM_NTASKS", default_value_t = 1)]
-    ntasks: u32,
-    /// Only 1
-    #[arg(short = 'N', long, value_name = "N", value_parser = one_node)]
-    nodes: Option<u32>,
-    /// How many of the job's cores it uses
-    #[arg(short, long, value_name = "N", env = "SRUN_CPUS_PER_TASK", value_parser = positive)]
-    cpus_per_task: Option<u32>,
-    /// Wait until other such steps leave those cores free
-    #[arg(long, visible_alias = "exact")]
-    exclusive: bool,
-    /// At most the job's, whose limit all of its steps share
-    #[arg(long, visible_alias = "mem-per-cpu", value_name = "SIZE", value_parser = memory::parse)]
-    mem: Option<u64>,
-    /// Only as many as the job has
-    #[arg(short = 'G', long, visible_aliases = ["gpus-per-node", "gpus-per-task"], value_name = "N")]
-    gpus: Option<u32>,
-    /// Likewise, as gpu:N
-    #[arg(long, value_name = "LIST")]
-    gres: Option<String>,
-    /// The folder to run in
-    #[arg(short = 'D', long, value_name = "DIR", env = "SLURM_WORKING_DIR")]
-    chdir: Option<PathBuf>,
-    /// Which variables it gets
-    #[arg(long, value_name = "LIST", env = EXPORT_VARIABLE, default_value = "ALL")]
-    export: String,
-    /// For %x in those files' names
-    #[arg(short = 'J', long, value_name = "NAME", env = "SLURM_JOB_NAME", default_value = "")]
-    job_name: String,
-    #[arg(long, hide = true, value_parser = ["1"])]
-    ntasks_per_node: Option<String>,
-    // These must be the job's.
-    #[arg(short = 'w', long, hide = true)]
-    nodelist: Option<String>,
-    #[arg(short, long, hide = true)]
-    partition: Option<String>,
-    // These are only recorded, and only for a job.
-    #[arg(short = 'A', long, hide = true)]
-    account: Option<String>,
-    #[arg(long, hide = true, allow_hyphen_values = true)]
-    comment: Option<String>,
-    #[arg(short = 'Q', long, hide = true)]
-    quiet: bool,
-    #[arg(short, long, hide = true, action = ArgAction::Count)]
-    verbose: u8,
-    #[command(flatten)]
-    step: StepFlags,
-    #[arg(trailing_var_arg = true)]
-    command: Vec<OsString>,
-}
 
 pub async fn run(words: &[OsString], login: &dyn Login) -> Result<u8> {
     if let [flag, number] = words
@@ -185,40 +124,4 @@ fn on_own_path(program: &OsString, start: &std::path::Path) -> PathBuf {
         .map(|folder| start.join(folder).join(program));
     let mut places = places.filter_map(|place| std::path::absolute(place).ok());
     places.find(|it| it.is_file() && rustix::fs::access(it, Access::EXEC_OK).is_ok()).unwrap_or_else(|| program.into())
-}
-
-fn check_one_task(tasks: u32) -> Result<()> {
-    ensure!(tasks == 1, "--ntasks is {tasks}, but srun runs only one task; give it -n1");
-    Ok(())
-}
-
-impl Flags {
-    fn check(&self) -> Result<()> {
-        if let Some(name) = REFUSED_VARIABLES.into_iter().find(|name| env::var_os(name).is_some()) {
-            bail!("{name} is not supported by pactfs; unset it");
-        }
-        ensure!(!self.command.is_empty(), "no command was given");
-        check_one_task(self.ntasks)?;
-        for (flag, given, name) in
-            [("--nodelist", &self.nodelist, "SLURMD_NODENAME"), ("--partition", &self.partition, "SLURM_JOB_PARTITION")]
-        {
-            let jobs = env::var(name).unwrap_or_default();
-            ensure!(given.as_ref().is_none_or(|given| *given == jobs), "{flag} must be the job's, which is {jobs}");
-        }
-        let (cores, memory_mib) =
-            (variable("SLURM_CPUS_ON_NODE"), variable("SLURM_MEM_PER_NODE").filter(|&mib| mib > 0));
-        ensure!(cores.is_none() || self.cpus_per_task <= cores, "--cpus-per-task is more than the job has");
-        let asked_mib = self.mem.map(|bytes| bytes / memory::MIB);
-        ensure!(memory_mib.is_none() || asked_mib <= memory_mib, "--mem is more than the job has");
-        let counted = self.gres.as_deref().map(gres::parse).transpose().context("--gres")?.unwrap_or_default();
-        for (name, count) in counted.into_iter().chain(self.gpus.map(|count| (gres::GPU.to_owned(), count))) {
-            let numbers = env::var(format!("PACTFS_{}", name.to_uppercase())).unwrap_or_default();
-            let held = numbers.split_terminator(',').count();
-            ensure!(
-                held == count as usize,
-                "--gpus or --gres asks for {name}:{count}, but a step gets the job's {held}"
-            );
-        }
-        Ok(())
-    }
 }

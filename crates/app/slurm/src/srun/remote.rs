@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pactfs_job_api::scripts::{ScriptFilter, ScriptRef, ScriptState, ScriptStatus};
 
-use super::check_one_task;
+use super::flags::{self, check_one_task};
 use super::step_flags::StepFlags;
 use crate::environment::{Environment, exported_to_step, is_jobs_own, starts_with};
 use crate::login::Login;
@@ -58,7 +58,7 @@ pub async fn submit(flags: Flags, login: &dyn Login) -> Result<u8> {
 }
 
 /// Runs it as a step of a running job. The `srun` there is given the same `words`, and obeys or refuses them.
-pub async fn attach(flags: &super::Flags, words: &[OsString], id: ScriptRef, login: &dyn Login) -> Result<u8> {
+pub async fn attach(flags: &flags::Flags, words: &[OsString], id: ScriptRef, login: &dyn Login) -> Result<u8> {
     ensure!(!flags.command.is_empty(), NO_COMMAND);
     check_one_task(flags.ntasks)?;
     login.check_outside_transaction("starting a step")?;

@@ -1,12 +1,9 @@
 //! Dependencies between scripts. Each is struck off as soon as it is decided, and is never looked at again.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use pactfs_job_api::scripts::{Condition, Dependencies, Dependency};
 use serde::{Deserialize, Serialize};
-
-use super::events::ScriptSubmission;
 
 /// How far a script, or all tasks of an array, have got. No field ever goes back to false.
 #[derive(Clone, Copy)]
@@ -24,18 +21,6 @@ pub(crate) enum Awaited {
     All(BTreeSet<Dependency>),
     Any(BTreeSet<Dependency>),
     Impossible,
-}
-
-/// What a singleton waits for, given its unended namesakes with the latest first. The latest singleton waits for all before it.
-pub(super) fn back_to_singleton<'a>(namesakes: impl Iterator<Item = &'a Arc<ScriptSubmission>>) -> Vec<Dependency> {
-    let mut awaited = Vec::new();
-    for namesake in namesakes {
-        awaited.push(Dependency { condition: Condition::AfterAny, on: namesake.id.into() });
-        if namesake.spec.dependencies.singleton {
-            break;
-        }
-    }
-    awaited
 }
 
 impl Milestones {

@@ -10,11 +10,11 @@ use pactfs_net::formats;
 use pactfs_types::{Error, Format, Identity, Result, Role, wire};
 use rustc_hash::FxHashMap;
 
-use super::dependencies::{Awaited, back_to_singleton};
+use super::dependencies::Awaited;
 use super::events::{BodyPlace, ScriptEvent, ScriptSubmission};
 use super::selection::Selection;
 use super::shape::Shape;
-use super::table::ScriptTable;
+use super::table::{ScriptTable, back_to_singleton};
 
 /// Limits on the scripts that have not ended, which bound the scheduler's memory and its log.
 const USER_WEIGHT_MAX: u64 = 250_000;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::Answers;
 use super::compaction::BodyMoves;
-use super::dependencies::{Awaited, Milestones, back_to_singleton};
+use super::dependencies::{Awaited, Milestones};
 use super::events::{BodyPlace, RunGrant, ScriptBatch, ScriptEvent, ScriptSubmission};
 use super::lookup::{self, Heading, Lookup, Phase};
 use super::script::ScriptRecord;
@@ -448,6 +448,18 @@ impl TableCheckpoint {
     pub fn move_bodies(&mut self, moves: &BodyMoves) {
         self.submissions.iter_mut().for_each(|progress| progress.move_body(moves));
     }
+}
+
+/// What a singleton waits for, given its unended namesakes with the latest first. The latest singleton waits for all before it.
+pub(super) fn back_to_singleton<'a>(namesakes: impl Iterator<Item = &'a Arc<ScriptSubmission>>) -> Vec<Dependency> {
+    let mut awaited = Vec::new();
+    for namesake in namesakes {
+        awaited.push(Dependency { condition: Condition::AfterAny, on: namesake.id.into() });
+        if namesake.spec.dependencies.singleton {
+            break;
+        }
+    }
+    awaited
 }
 
 /// Whether a script that ended then is now shown only as history.
