@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `an_atomic_srun_that_cannot_learn_whether_it_has_committed_exits_3`. EXIT3OLD
+**Test.** `an_atomic_srun_that_cannot_learn_whether_it_has_committed_exits_3`. With the change to exit 3 taken out, that fails. The reproduction now exits 1 with nothing committed.
 
 **Found by.** An independent test of batch scripts.

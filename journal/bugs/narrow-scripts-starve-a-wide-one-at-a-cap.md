@@ -10,6 +10,6 @@
 
 **Cost.** Up to the wide script's width less one core may be idle, unless scripts with time limits fill them.
 
-**Test.** `narrow_scripts_do_not_starve_a_wide_one_at_a_cap` and `a_script_that_cannot_delay_a_wide_one_uses_the_cores_of_the_cap_that_that_holds`. CAPSOLD
+**Test.** `narrow_scripts_do_not_starve_a_wide_one_at_a_cap` and `a_script_that_cannot_delay_a_wide_one_uses_the_cores_of_the_cap_that_that_holds`. With the new bid at a cap taken out, both fail.
 
 **Found by.** [An independent review](../reviews/slurm-0.8.0.md).

@@ -8,6 +8,6 @@
 
 **Cost.** While reservations fill a cap, each line under it is still asked to bid.
 
-**Test.** `a_script_that_only_reserves_a_worker_fills_no_cap`. CAPSOLD
+**Test.** `a_script_that_only_reserves_a_worker_fills_no_cap`. With the new bid at a cap taken out, that fails.
 
 **Found by.** An independent test of batch scripts.
