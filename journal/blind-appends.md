@@ -1,5 +1,7 @@
 # Appends that do not conflict on a mount
 
+**This was removed in 0.9.0**, and [appends conflict again](one-node-for-a-mount.md#appends-in-a-transaction). The rest of this page is as it was written. The code is in `dac28308`.
+
 With `mount = true`, `echo done >> log` made a job run one task at a time: 48 tasks of a second took 52 s on 48 slots, in 142 attempts. The kernel takes a file's size with each lookup, so each task had read it. Now they take 1.5 s, in 51.
 
 The difficulty is that a lookup does not say what it is for. `test -s log` and `>> log` begin with the same request, and the kernel may answer the first from that alone.

@@ -2,6 +2,7 @@
 
 import collections
 import math
+import re
 import zlib
 from collections.abc import Iterator
 
@@ -69,8 +70,9 @@ def check_unpacked_trees(history: History) -> Iterator[tuple[str, str]]:
         may_commit, must_commit = event["code"] != 1 and not event["meant_code"], event["code"] == 0
         if not (found == (whole, 1) and may_commit or found == ({}, 0) and not must_commit):
             yield "unpacked", f"{len(event['sums'])} files of {len(whole)} are there, or have other bytes: {told}"
-        if ", and then " in event["said"]:
-            yield "apart", f"a mounted transaction lost a conflict, though it only made a folder and appended: {told}"
+        # An append through a mount has read the log's size.
+        if ", and then " in event["said"] and not re.search(r"conflict on \S*/log\b", event["said"]):
+            yield "apart", f"a mounted transaction lost a conflict over a folder of its own: {told}"
         if event["code"] not in (0, 1, 3):
             yield "progress", f"`run --mount` hung or died: {told}"
 

@@ -1,6 +1,7 @@
 """Mounted transactions that each make a tree in a folder of their own, where steps are deferred, and append to one log.
 
-They read nothing that another changes, so none may conflict. As a program, under `pactfs run --mount`, this is one of them.
+They read nothing that another changes but that log's size, so none may conflict over anything else.
+As a program, under `pactfs run --mount`, this is one of them.
 Usage: python3 -m load.unpacking FOLDER TOKEN SEED EXIT_CODE
 """
 
@@ -69,7 +70,6 @@ def unpack(folder: str, token: int, seed: int) -> None:
         else:
             put(f"{top}/{name}", data)
         time.sleep(draw.choice([0] * 30 + [0.5]))
-    # Only a shell's append is blind.
     subprocess.run(["sh", "-c", 'printf %s "$0" >> "$1"', content.element(token), f".{folder}/log"], check=True)
     time.sleep(draw.uniform(0, 1))
 

@@ -163,11 +163,16 @@ impl Tree {
         if is_dirty {
             self.commit(node).await?;
         }
+        self.commit_all_nodes(node, None).await?;
+        let is_touched = self.is_transaction && node.kind == Kind::File && change.mtime_ns.is_some();
         let step = |path: &FsPath| {
+            // It is restamped by its held path.
+            let hold = is_touched.then(|| Op::Hold { path: path.clone() });
             let check = takes_owner
                 .then(|| Op::CheckRights { path: path.clone(), rights: Rights { own: true, ..Rights::default() } });
             check
                 .into_iter()
+                .chain(hold)
                 .chain([Op::SetAttributes { path: path.clone(), change: change.clone() }, stat_op(path)])
                 .collect()
         };
@@ -195,6 +200,9 @@ impl Tree {
             Err(FuseError(Errno::ENOENT)) => return Err(FuseError::STALE),
             ran => answers_of(ran?).and_then(last_stat),
         };
+        if is_touched {
+            self.written.note_edited(node.inode, change.mtime_ns.filter(|_| !takes_owner));
+        }
         if change.mtime_ns.is_some() {
             self.naming_times.lock().remove(&node.inode);
         }
@@ -280,7 +288,7 @@ impl Tree {
         }
         // Another client may have made it shorter.
         let may_extend =
-            Some(file.node.state.lock()).is_some_and(|it| end > it.stat.size || (it.is_live() && !it.is_secured));
+            Some(file.node.state.lock()).is_some_and(|it| end > it.stat.size || it.is_live_without_lease());
         if !how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && may_extend {
             self.edit(file, Edit::Extend(end)).await?;
         }

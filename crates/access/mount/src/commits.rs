@@ -54,7 +54,6 @@ impl Tree {
             let Some(layer) = next()? else { break };
             if !node.state.lock().is_about_to_break_off() {
                 self.commit_layer(node, &layer).await?;
-                self.pin_for_followers(node).await;
             }
         }
         if node.state.lock().has_misled_readers() {
@@ -101,6 +100,10 @@ impl Tree {
             let is_diverged = node.state.lock().is_diverged;
             if is_diverged && !layer.only_appends {
                 return Err(self.lose_to(node, FuseError::STALE));
+            }
+            if is_diverged && self.is_transaction {
+                // Its appends count as a command's, which the guard of a writer that has gone would refuse.
+                self.lower_guards().await;
             }
             let (txn, sent) = self.send(node, layer, |_| None).await;
             let Err(error) = sent else { return self.note_committed(node, layer, txn).await };
@@ -218,7 +221,8 @@ impl Tree {
             txn.iter().for_each(|&txn| state.note_sending(txn));
             change.push(match state.is_diverged {
                 // To a transaction's other nodes this is as a command's append.
-                true => Op::Expect { path: path.clone(), inode },
+                true if self.is_transaction => Op::Expect { path: path.clone(), inode },
+                true => Op::ExpectOpen { path: path.clone(), inode, version: None },
                 false => Op::ExpectOpen { path: path.clone(), inode, version: Some(state.version) },
             });
         }
@@ -252,9 +256,6 @@ impl Tree {
     async fn note_committed(&self, node: &Node, layer: &Layer, txn: Option<TxnId>) -> Result<()> {
         if layer.empties() {
             self.losses.forget(node.inode);
-        }
-        if !layer.only_appends {
-            self.tell_followers_of_rewrite(node);
         }
         // The stores of a mapping that is kept by locks come without the lease.
         for other in self.versions_of(node).iter().filter(|other| other.number != node.number) {

@@ -123,7 +123,6 @@ impl Tree {
         if empties {
             self.losses.forget(node.inode);
         }
-        self.tell_followers_of_rewrite(node);
         {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());
@@ -135,7 +134,6 @@ impl Tree {
             state.told_size = state.told_size.map(|told| told.max(offset + bytes));
             (state.base, state.spill, state.open, state.sealed) = Default::default();
         }
-        self.pin_for_followers(node).await;
         Ok(bytes)
     }
 }

@@ -244,17 +244,11 @@ impl Filesystem for Dispatch {
         reply: ReplyWrite,
     ) {
         let (tree, bytes, thread) = (self.tree.clone(), data.len() as u32, request.pid());
-        // What the door writes to a removed file is an append that it repeats for that node's readers.
-        let reader = (handle == DOOR_HANDLE).then(|| {
-            let node = tree.node(ino).ok()?;
-            let state = node.state.lock();
-            state.files.first().filter(|_| state.is_private && state.shifting_to.is_none()).map(|it| it.handle)
-        });
-        if reader == Some(None) {
+        if handle == DOOR_HANDLE {
             let is_moving = tree.node(ino).is_ok_and(|node| node.state.lock().shift_size(offset + u64::from(bytes)));
             return if is_moving { reply.written(bytes) } else { reply.error(Errno::ESTALE) };
         }
-        let (file, data) = (tree.file(reader.flatten().unwrap_or(handle)), Bytes::copy_from_slice(data));
+        let (file, data) = (tree.file(handle), Bytes::copy_from_slice(data));
         file.iter().for_each(|file| tree.log_copies.add(file.node.inode, &data));
         let edit = match how.contains(WriteFlags::FUSE_WRITE_CACHE) {
             true => Edit::WriteBack { offset, data },

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{Advice, AtFlags, CWD, StatxFlags, fadvise, statx};
 use rustix::io::{ReadWriteFlags, pwritev2};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::nodes::{Node, usual_number};
 use crate::processes::{Descriptor, KernelFile, mount_point, with_heirs};
@@ -39,6 +39,10 @@ pub const DOOR_FOLDER: INodeNo = INodeNo(u64::MAX - 1);
 pub const DOOR_HANDLE: FileHandle = FileHandle(0);
 /// How long a request waits for the door, if it may itself hold a lock that the door needs.
 pub const DOOR_TIME_MAX: Duration = Duration::from_secs(1);
+/// How many visits of one kind a mount makes at once. Each kind has its own bound, since a hold lasts until a purge has ended, and
+/// a purge may wait for a `READ` that waits for a size.
+const VISITS_MAX: usize = 256;
+const KINDS_OF_VISIT: usize = 6;
 
 pub enum Errand {
     /// Has the kernel write back what was stored through mappings, and send an `FSYNC` between two writes. It also proves
@@ -54,7 +58,9 @@ pub enum Errand {
     /// Has it send a `READ` for each page in these ranges that it lacks, which we fail. It waits for nothing.
     ReadAhead(Vec<Range<u64>>),
     /// Has it ask for the size, and gives the one that it then knows. It does not take the file's lock.
-    AskSize(Arc<AtomicU64>),
+    ///
+    /// The kernel then clears what lies beyond that size, which waits for locked pages. The node's `sizing` is kept until it has.
+    AskSize(Arc<AtomicU64>, Arc<()>),
 }
 
 /// While it lasts we have the kernel's lock on a node, so no `write` or truncation is under way. All that was stored before has
@@ -98,6 +104,7 @@ pub struct Door {
     is_introduced: Arc<AtomicBool>,
     /// By thread.
     visitors: Arc<Mutex<FxHashMap<u32, Visitor>>>,
+    room: Arc<[Semaphore; KINDS_OF_VISIT]>,
     /// Those who wait for a [`Held`].
     holds: Arc<Mutex<FxHashMap<u64, oneshot::Sender<Held>>>>,
 }
@@ -108,6 +115,7 @@ impl Door {
         Self {
             device: Arc::default(),
             holds: Arc::default(),
+            room: Arc::new(std::array::from_fn(|_| Semaphore::new(VISITS_MAX))),
             mounted_on,
             top: None,
             name,
@@ -211,6 +219,14 @@ impl Door {
             Errand::Purge => Visitor::DropsPages(number),
             _ => number.map_or(Visitor::KeepsPages, Visitor::Holds),
         };
+        let kind = match errand {
+            Errand::Collect => usize::from(number.is_some()),
+            Errand::Grow { .. } => 2,
+            Errand::Purge => 3,
+            Errand::ReadAhead(_) => 4,
+            Errand::AskSize(..) => 5,
+        };
+        let _room = self.room[kind].acquire().await;
         let writes = matches!(errand, Errand::Grow { .. });
         let visit = move |door: &Self, thread| {
             let _claim = claim;
@@ -285,11 +301,14 @@ pub async fn on_thread_apart<T: Send + 'static>(
         }
         work()
     };
-    let joined = tokio::task::spawn_blocking(move || {
-        let _needed = needed;
-        std::thread::Builder::new().spawn(apart).map(|it| it.join())
-    });
-    joined.await??.map_err(|_| io::Error::other("the door's thread has panicked"))?
+    // Not on the runtime's pool, which a worker's mounts share with all its other work, and which visits that wait for others would fill.
+    let (sender, joined) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || {
+        let joined = std::thread::Builder::new().spawn(apart).map(|it| it.join());
+        drop(needed);
+        _ = sender.send(joined);
+    })?;
+    joined.await.map_err(io::Error::other)??.map_err(|_| io::Error::other("the door's thread has panicked"))?
 }
 
 fn run(file: &File, errand: Errand) -> io::Result<()> {
@@ -307,7 +326,7 @@ fn run(file: &File, errand: Errand) -> io::Result<()> {
             .iter()
             .try_for_each(|it| fadvise(file, it.start, (it.end - it.start).try_into().ok(), Advice::WillNeed))?),
         Errand::Purge => Ok(()),
-        Errand::AskSize(size) => {
+        Errand::AskSize(size, _sizing) => {
             statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)?;
             let known = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size;
             size.store(known, Ordering::SeqCst);

@@ -1,9 +1,9 @@
-//! A node that is only read, or appended to, follows others' appends, which change no byte that it has. It grows through the
-//! door, so the kernel is never surprised. Nothing is polled: the pin of its base is also a watch, which the coordinator
-//! fires at the file's next change.
+//! A node that is only read follows others' appends, which change no byte that it has. It grows through the door, so the kernel
+//! is never surprised. One that [has writers](crate::live) but not the lease moves on instead. Nothing is polled: the pin of its
+//! base is also a watch, which the coordinator fires at the file's next change.
 //!
-//! The kernel puts an append of this mount's at the end that it knows. If another's commits first, the node has bytes where the
-//! file has not, and its readers may have seen them. They cannot go on from there, so once it commits they get `ESTALE`.
+//! The kernel puts an append of this mount's at the end that it knows. If that has no lease and another's commits first, the node has
+//! bytes where the file has not, and its readers may have seen them. They cannot go on from there, so once it commits they get `ESTALE`.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -23,6 +23,7 @@ use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::LAYER_BYTES_MAX;
+use crate::live::Occasion;
 use crate::moving::AskingSize;
 use crate::nodes::Node;
 use crate::processes::process_of;
@@ -49,8 +50,12 @@ struct Look {
 
 impl State {
     fn is_free_to_follow(&self) -> bool {
-        let only_appends = self.files.iter().all(|it| !it.access.write || (it.appends && !it.access.read));
-        only_appends && self.is_at_rest()
+        !self.has_writers() && self.is_at_rest()
+    }
+
+    /// The open file by which it moves on when the file changes, for as long as it lacks the lease.
+    fn watching_writer(&self) -> Option<FileHandle> {
+        self.leasing_writer().filter(|_| !self.is_secured && self.is_at_rest())
     }
 
     pub fn is_at_rest(&self) -> bool {
@@ -71,11 +76,12 @@ impl State {
         self.may_grow_to(newest, false)
     }
 
-    /// A look is due if the node could follow an append, and no watch would tell us of one.
+    /// A look is due if the node could follow a change, and no watch would tell us of one.
     fn look_due(&self, node: &Arc<Node>) -> Option<Look> {
-        let base = self.base.as_ref().filter(|it| !it.is_watched() && !it.is_rewritten.load(Ordering::Relaxed))?;
-        let is_live = self.stat.links > 0 && !self.is_private && !self.is_diverged;
-        let grip = self.reader().filter(|_| is_live && self.is_free_to_follow())?;
+        let is_left_behind = |base: &Base| base.is_rewritten.load(Ordering::Relaxed) && !self.is_live();
+        let base = self.base.as_ref().filter(|it| !it.is_watched() && !is_left_behind(it))?;
+        let follows = (self.is_free_to_follow() && !self.is_diverged) || self.watching_writer().is_some();
+        let grip = self.reader().filter(|_| follows && self.stat.links > 0 && !self.is_private)?;
         Some(Look { node: node.clone(), base: base.clone(), grip })
     }
 
@@ -181,7 +187,8 @@ impl Tree {
     fn take_look(self: &Arc<Self>, look: &Look, newest: pactfs_types::Result<PinnedVersion>, asked_at: u64) {
         let (Look { node, base, grip }, state) = (look, &mut *look.node.state.lock());
         match newest.map(|pinned| Base::pinned(&grip.tenant, pinned)) {
-            Ok(_) if !state.base.as_ref().is_some_and(|own| Arc::ptr_eq(own, base)) || !state.is_free_to_follow() => {}
+            Ok(_) if !state.base.as_ref().is_some_and(|own| Arc::ptr_eq(own, base)) => {}
+            Ok(_) if !state.is_free_to_follow() && state.watching_writer().is_none() => {}
             Ok(newest) => {
                 state.learn(&newest.stat, asked_at);
                 if state.is_version_of(&newest.stat) {
@@ -189,6 +196,10 @@ impl Tree {
                 } else if state.may_follow(&newest.stat) {
                     let (tree, node, grip) = (self.clone(), node.clone(), grip.clone());
                     tokio::spawn(async move { tree.follow(&node, &grip, Some(newest)).await });
+                } else if let Some(writer) = state.watching_writer()
+                    && !state.is_kept_for_readers_from(&newest.stat)
+                {
+                    tokio::spawn(self.clone().move_unasked(writer));
                 } else if !newest.stat.continues(&base.stat) {
                     base.is_rewritten.store(true, Ordering::Relaxed);
                 }
@@ -199,6 +210,32 @@ impl Tree {
                 state.files.sort_by_key(|file| file.grip.tenant.number == grip.tenant.number);
             }
             Err(_) => {}
+        }
+    }
+
+    /// If it fails the upkeep looks again.
+    async fn move_unasked(self: Arc<Self>, writer: FileHandle) -> Option<()> {
+        let writer = self.file(writer).ok()?;
+        let shifting = writer.node.shifting.try_lock().ok()?;
+        drop(self.make_newest(&writer, Occasion::Stat, false).await.ok()?);
+        writer.node.reloading.closed().await;
+        drop(shifting);
+        self.look_again_if_due(&writer.node);
+        None
+    }
+
+    /// Readers that another client's append has parted from this node get what it has just committed. It may wait for the door.
+    pub async fn show_to_other_nodes(self: &Arc<Self>, node: &Node) {
+        for other in self.versions_of(node).iter().filter(|it| it.number != node.number && !self.is_transaction) {
+            let reader = {
+                let state = other.state.lock();
+                let is_rewritten = state.base.as_ref().is_none_or(|it| it.is_rewritten.load(Ordering::Relaxed));
+                state.reader().filter(|_| !state.has_writers() && !is_rewritten && !state.is_diverged)
+            };
+            let Some(reader) = reader else { continue };
+            let (tree, other) = (self.clone(), other.clone());
+            let following = tokio::spawn(async move { tree.follow(&other, &reader, None).await });
+            _ = tokio::time::timeout(DOOR_TIME_MAX, following).await;
         }
     }
 
@@ -268,7 +305,7 @@ impl Tree {
     pub async fn break_off_if_unsound(&self, node: &Node) {
         let has_readers = || {
             let state = node.state.lock();
-            state.is_about_to_break_off() && state.files.iter().any(|it| !it.access.write)
+            state.is_about_to_break_off() && state.files.iter().any(|it| !it.access.write && !it.is_waiting_to_read)
         };
         let began = Instant::now();
         while has_readers() && began.elapsed() < READING_TIME_MAX {

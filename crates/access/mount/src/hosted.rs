@@ -71,7 +71,8 @@ impl HostedMount {
     /// Commits what is left. It fails if any write has been lost or refused since the mount began, or any call has met
     /// trouble, whether or not its program noticed.
     pub async fn finish(&self) -> Result<()> {
-        self.served.finish().await.and_then(|()| self.served.check_no_trouble())
+        self.served.finish().await.and_then(|()| self.served.check_no_trouble())?;
+        Ok(self.served.tree.restamp().await?)
     }
 }
 

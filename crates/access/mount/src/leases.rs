@@ -3,6 +3,7 @@
 //! The lease spares [writers](crate::live) the refusal of their commits, and nothing else rests on it. It is kept for as long as
 //! the file is open for writing in place, unless another client wants it. Mounts then take turns: one ends when its programs
 //! pause, or after a second. A program that is writing under a lock keeps it for longer, since it could not go on afterwards.
+//! A mount that only appends gives way at once, since the other appenders of a log would each wait for its turn.
 //!
 //! A transaction takes no lease, so that tasks can overwrite parts of one file side by side. It has its commands refused
 //! instead, by a [`Guard`].
@@ -44,14 +45,19 @@ pub struct Leased(#[expect(dead_code, reason = "it is only counted")] watch::Rec
 
 /// Taking.
 impl Tree {
-    /// Gives `None` if another client has the lease and the file is locked, unless this `outwaits_locks`.
+    /// Gives `None` if the lease is denied, or another client has it and the file is locked, unless this `outwaits_locks`.
+    /// It fails only if one holder has kept the lease for a whole timeout.
     pub async fn take_lease(&self, client: &Client, file: &OpenFile, outwaits_locks: bool) -> Result<Option<Leased>> {
-        let (node, grip, deadline) = (&file.node, &file.grip, Instant::now() + self.timeout);
+        let (node, grip, began) = (&file.node, &file.grip, Instant::now());
         let (shared, busy) = (&node.shared, FuseError(Errno::EBUSY));
+        let time_left = || self.timeout.saturating_sub(shared.queueing.lock().stalled_since(began).elapsed());
         let mut wait_max = if outwaits_locks { self.timeout / 2 } else { Duration::ZERO };
         loop {
-            let time_left = || deadline.saturating_duration_since(Instant::now());
-            let leasing = timeout(time_left(), shared.leasing.lock()).await.map_err(|_| busy)?;
+            let leasing = match timeout(time_left(), shared.leasing.lock()).await {
+                Ok(leasing) => leasing,
+                Err(_) if time_left().is_zero() => return Err(busy),
+                Err(_) => continue,
+            };
             // One that has been secured meanwhile cannot give way until our caller has let go of the kernel's lock.
             let is_secured = node.state.lock().is_secured;
             let held = shared.tenure.lock().as_ref().map(|it| (it.is_leaving, Leased(shared.securing.subscribe())));
@@ -64,20 +70,21 @@ impl Tree {
                 }
                 None => {}
             }
-            match client.take_lease(&grip.path, node.inode, time_left().min(wait_max)).await {
+            let place = shared.queueing.lock().place.take();
+            let answer = client.take_lease(&grip.path, node.inode, place, time_left().min(wait_max)).await;
+            if let Ok(Err(occupant)) = &answer {
+                shared.queueing.lock().note(occupant, !occupant.is_locked || outwaits_locks);
+            }
+            match answer {
                 Ok(Ok(lease)) => return Ok(Some(self.begin_tenure(node, grip, Hold::Lease(lease)))),
                 Ok(Err(occupant)) if occupant.is_locked && !outwaits_locks => return Ok(None),
-                Ok(Err(_)) if Instant::now() < deadline => {
-                    wait_max = wait_max.max(OPENER_LOOK_GAP).min(self.timeout / 2)
-                }
+                Ok(Err(_)) if !time_left().is_zero() => wait_max = wait_max.max(OPENER_LOOK_GAP).min(self.timeout / 2),
                 Ok(Err(occupant)) => {
                     tracing::warn!("{} is being written in place by {}", describe(node), occupant.name);
                     return Err(busy);
                 }
                 // Its mode has changed since it was opened, which must not stop its descriptors.
-                Err(error) if error.kind == ErrorKind::Denied && !error.is_revocation() => {
-                    return Ok(Some(Leased(shared.securing.subscribe())));
-                }
+                Err(error) if error.kind == ErrorKind::Denied && !error.is_revocation() => return Ok(None),
                 Err(error) => return Err(FuseError::of_known_file(error)),
             }
         }
@@ -177,7 +184,11 @@ impl Tree {
                 .map(|it| (it.tenant.clone(), it.hold, it.recalled_at.is_some() || it.is_in_question));
             let Some((tenant, Hold::Lease(lease), is_wanted)) = held else { continue };
             let Some(client) = &tenant.client else { continue };
-            let returning = leasing.filter(|_| is_last || self.unsecure_all(&node));
+            // Only the kernel's lock shows that no append is under way, so such a node must give way in the usual manner.
+            let shows_appends =
+                |it: &Arc<Node>| Some(it.state.lock()).is_some_and(|it| it.is_secured && it.shows_appends());
+            let is_needless = || !self.versions_of(&node).iter().any(shows_appends) && self.unsecure_all(&node);
+            let returning = leasing.filter(|_| is_last || is_needless());
             if returning.is_none() {
                 self.give_way_if_due(&node);
             }
@@ -196,7 +207,7 @@ impl Tree {
         if node.shared.tenure.lock().as_ref().is_none_or(|it| it.recalled_at.is_none() || it.is_vacating) {
             return;
         }
-        let is_busy = self.versions_of(node).iter().any(|version| version.state.lock().busy_until > Instant::now());
+        let is_busy = self.versions_of(node).iter().any(|version| version.state.lock().is_busy());
         let is_kept = self.is_written_under_lock(node);
         let mut tenure = node.shared.tenure.lock();
         let Some(tenure) = tenure.as_mut() else { return };

@@ -13,9 +13,9 @@
 //! | `tree`, `nodes`, `state`, `stats` | what the mount holds, and the numbers by which the kernel knows it |
 //! | `names`, `own_folders`, `paths`, `changes`, `site_links` | names and attributes. The client answers most questions about them from its cache of leased folders |
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
-//! | `writing`, `appends`, `blind_appends`, `stdio`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
-//! | `live`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
-//! | `door`, `following`, `followers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
+//! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `headroom`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
+//! | `live`, `overwrites`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
+//! | `door`, `following`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `shared_pages`, `sharing` | one copy of a large read-only file for all of a user's batch scripts |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -27,7 +27,6 @@ mod acls;
 mod appends;
 mod attributes;
 mod base;
-mod blind_appends;
 mod call;
 mod change_listener;
 mod changes;
@@ -38,10 +37,10 @@ mod dispatch;
 mod door;
 mod fault;
 mod fences;
-mod followers;
 mod following;
 mod from_memory;
 mod groups;
+mod headroom;
 mod hosted;
 mod isolation;
 mod janitor;
@@ -64,6 +63,7 @@ mod open_file;
 mod opener;
 mod opening;
 mod oversight;
+mod overwrites;
 mod own_folders;
 mod page_notes;
 mod pages;
@@ -86,7 +86,6 @@ mod snapshots;
 mod spill;
 mod state;
 mod stats;
-mod stdio;
 mod tenants;
 mod tenure;
 mod threads;

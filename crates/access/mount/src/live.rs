@@ -8,12 +8,16 @@
 //! [pages](crate::pages). Descriptors that take locks are brought up to date by those, or else all the readers of one SQLite file
 //! would fight over its lease.
 //!
+//! A node that is only appended to needs no lease, unless it has readers. The kernel *shows* those each append at once, so no other
+//! client's may come first. Their reads take no lease, and the node follows others' appends but never their rewrites.
+//!
+//! A live node, and one that shows appends, has either the lease or a [watch](crate::following).
+//!
 //! A second node gets writers only if the first cannot move on, as when a lock guards its bytes. The two then take turns as two
 //! mounts do. A transaction's nodes never move, since its commands are refused while a file is open for writing.
 //!
 //! Locks are taken in this order: a node's `shifting`, the kernel's lock on it, and the file's `succession` and `turn`.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +42,7 @@ const KERNELS_LOCK_TIME: Duration = Duration::from_millis(250);
 const LOOK_GAP: Duration = Duration::from_millis(1);
 
 /// Why a node is to be brought up to date.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Occasion {
     /// Unless it `may_move`, an outdated node is left to its readers.
     Open {
@@ -47,27 +51,27 @@ pub enum Occasion {
     Read,
     Stat,
     Append,
-    /// With the range, if it is a `write`.
-    Edit(Option<Range<u64>>),
+    Edit,
+    Lock,
 }
 
 impl Occasion {
-    fn has_kernels_lock(&self) -> bool {
-        matches!(self, Self::Append | Self::Edit(_))
+    pub fn has_kernels_lock(self) -> bool {
+        matches!(self, Self::Append | Self::Edit)
     }
 }
 
 /// Keep it until the edit has been taken.
 #[derive(Default)]
 pub struct Secured {
-    /// False if another client has both the lease and a lock.
+    /// False if another client has both the lease and a lock, or the lease is denied.
     pub is_secured: bool,
     pub shedding: Option<Shedding>,
     _leased: Option<Leased>,
 }
 
 impl Opener {
-    fn keeps_node_live(&self) -> bool {
+    pub fn keeps_node_live(&self) -> bool {
         self.writes_in_place() && !self.takes_locks && self.loss.is_none()
     }
 }
@@ -81,6 +85,34 @@ impl State {
 
     pub fn is_live(&self) -> bool {
         self.live_writer().is_some()
+    }
+
+    pub fn is_live_with_lease(&self) -> bool {
+        self.is_live() && self.is_secured
+    }
+
+    pub fn is_live_without_lease(&self) -> bool {
+        self.is_live() && !self.is_secured
+    }
+
+    pub fn has_plain_readers(&self) -> bool {
+        self.files.iter().any(|it| !it.access.write)
+    }
+
+    /// An open file that makes it live, or whose appends its readers are shown.
+    pub fn leasing_writer(&self) -> Option<FileHandle> {
+        let is_shown = self.has_plain_readers() && !self.is_broken_off && self.loss.is_none() && !self.is_private;
+        let appender = self.files.iter().rfind(|it| is_shown && it.access.write && it.appends && it.loss.is_none());
+        self.live_writer().or(appender.map(|it| it.handle))
+    }
+
+    pub fn shows_appends(&self) -> bool {
+        !self.is_live() && self.leasing_writer().is_some()
+    }
+
+    /// Whether it may not move on to `newest`, which has rewritten what its readers have.
+    pub fn is_kept_for_readers_from(&self, newest: &Stat) -> bool {
+        self.shows_appends() && !self.is_version_of(newest) && !self.is_continued_by(newest)
     }
 
     /// A commit in doubt may be what has changed the file, and the next one will tell.
@@ -116,7 +148,7 @@ impl Tree {
             state.note_used();
             if state.is_secured || state.is_private {
                 return Ok(Secured { is_secured: true, ..Secured::default() });
-            } else if matches!(occasion, Occasion::Edit(_)) {
+            } else if occasion == Occasion::Edit {
                 // Our caller has the kernel's lock, for which those who want these appends committed would wait.
                 state.seal();
             }
@@ -125,9 +157,6 @@ impl Tree {
             Some(client) => self.take_lease(client, file, occasion.has_kernels_lock()).await?,
             None => Some(self.set_guard(file, Guard::InPlace).await?),
         };
-        if leased.is_none() && occasion == Occasion::Read {
-            return Ok(Secured::default());
-        }
         let shedding = self.make_newest(file, occasion, leased.is_some()).await?;
         Ok(Secured { is_secured: leased.is_some(), shedding, _leased: leased })
     }
@@ -139,7 +168,7 @@ impl Tree {
         occasion: Occasion,
         has_lease: bool,
     ) -> Result<Option<Shedding>> {
-        let (node, is_edit) = (&file.node, matches!(occasion, Occasion::Edit(_)));
+        let (node, is_edit) = (&file.node, occasion == Occasion::Edit);
         let (mut held, mut has_waited) = (None, occasion.has_kernels_lock());
         loop {
             let _succession = match has_lease {
@@ -168,8 +197,7 @@ impl Tree {
                 (held, has_waited) = (self.door.hold(node, time).await.ok(), true);
                 continue;
             }
-            let written = if let Occasion::Edit(written) = &occasion { written.clone() } else { None };
-            return match self.move_on(file, held, written, has_lease).await? {
+            return match self.move_on(file, held, occasion, has_lease).await? {
                 Moved::Done(shedding) => Ok(shedding),
                 Moved::HeldBack(_) => Err(FuseError::STALE),
             };
@@ -311,7 +339,8 @@ impl Tree {
     pub async fn catch_up_for_stat(self: &Arc<Self>, node: &Arc<Node>, newest: &Stat) {
         let writer = {
             let state = node.state.lock();
-            state.live_writer().filter(|_| !self.is_transaction && !state.is_secured && !state.is_newest(newest))
+            let is_behind = !state.is_secured && !state.is_newest(newest) && !state.is_kept_for_readers_from(newest);
+            state.leasing_writer().filter(|_| !self.is_transaction && is_behind)
         };
         if let Some(writer) = writer.and_then(|handle| self.file(handle).ok()) {
             _ = self.make_newest(&writer, Occasion::Stat, false).await;

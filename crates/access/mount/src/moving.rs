@@ -9,13 +9,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
 use crate::base::Base;
-use crate::door::{Errand, Held};
+use crate::door::{DOOR_TIME_MAX, Errand, Held};
 use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
@@ -94,6 +95,17 @@ impl State {
 }
 
 impl Node {
+    fn is_being_sized(&self) -> bool {
+        Arc::strong_count(&self.sizing) > 1
+    }
+
+    async fn await_sizing(&self, time: Duration) {
+        let began = Instant::now();
+        while self.is_being_sized() && began.elapsed() < time {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     pub fn relied_on(&self) -> Vec<(Owner, Range<u64>)> {
         let files = Vec::from_iter(self.state.lock().files.iter().map(|file| file.handle));
         self.shared.locks.table.lock().relied_on(&files)
@@ -125,12 +137,12 @@ impl Node {
 
 impl Tree {
     /// Commits what the node has, which loses any writes in place, and makes it the newest version. It is then secured if we
-    /// have the lease. `written` is the range of the `write` for which it moves.
+    /// have the lease.
     pub async fn move_on(
         self: &Arc<Self>,
         file: &OpenFile,
         held: Option<Held>,
-        written: Option<Range<u64>>,
+        occasion: Occasion,
         has_lease: bool,
     ) -> Result<Moved> {
         let (node, is_lost) = (&file.node, file.node.state.lock().loss.is_some());
@@ -148,22 +160,14 @@ impl Tree {
                 }
                 self.commit(node).await?;
             }
+            node.await_sizing(if occasion == Occasion::Read { SEEK_TIME } else { DOOR_TIME_MAX }).await;
             let turn = node.shared.turn.lock().await;
             let (reader, end) = Some(node.state.lock()).map(|it| (it.reader(), it.stat.size)).expect("it is there");
-            let (newest, has_gone) = match self.pin(reader.as_ref().unwrap_or(&file.grip)).await {
-                Err(FuseError::STALE) => (node.state.lock().take_owed().ok_or(FuseError::STALE)?, true),
-                pinned => (pinned?, false),
-            };
+            let newest = self.pin(reader.as_ref().unwrap_or(&file.grip)).await?;
             let has_changed = !node.state.lock().is_version_of(&newest.stat);
             let disturbed = if has_changed { node.owners_disturbed_by(&newest).await? } else { Vec::new() };
             if !disturbed.is_empty() {
                 return Ok(Moved::HeldBack(disturbed));
-            }
-            // It was meant for the end, as one with `RWF_APPEND` is, and another client has appended there.
-            if let Some(written) = written.clone().filter(|it| it.start == end && end < newest.size())
-                && newest.read(written).await?.iter().any(|&byte| byte != 0)
-            {
-                return Err(FuseError::STALE);
             }
             let mut state = node.state.lock();
             // A growth can be overtaken while the door waits for the kernel's lock, which a seek may have.
@@ -172,8 +176,21 @@ impl Tree {
                 return Ok(Moved::Done(None));
             } else if is_growing || (state.loss.is_some() && !is_lost) {
                 return Err(FuseError::STALE);
-            } else if state.has_layers() && !is_lost {
+            } else if (state.has_layers() && !is_lost) || (node.is_being_sized() && !occasion.has_kernels_lock()) {
+                // Such a visit would clear the new version's bytes beyond the old one's end.
                 continue;
+            }
+            if occasion != Occasion::Lock && state.is_kept_for_readers_from(&newest.stat) {
+                // Its readers keep their version until it is written to, and then get an error.
+                if occasion.has_kernels_lock() {
+                    state.break_off();
+                }
+                if occasion != Occasion::Edit {
+                    return Err(FuseError::STALE);
+                }
+            }
+            if has_changed {
+                state.note_what_writers_miss(&newest.stat);
             }
             let (has_pages, size) = (state.pages.are_cached, newest.size());
             state.move_to(newest, self.tick());
@@ -190,9 +207,6 @@ impl Tree {
                 reloading: node.reloading.subscribe(),
                 held,
             });
-            if has_gone {
-                state.note_gone();
-            }
             drop(state);
             self.make_current(node);
             drop(turn);
@@ -233,6 +247,7 @@ impl Tree {
                 sized_at = Some(displaced);
             }
         }
+        node.await_sizing(self.timeout).await;
         drop(held);
         self.make_current(node);
         Ok(())

@@ -62,19 +62,26 @@ impl Tree {
             {
                 continue;
             }
+            let Some(mut node) = self.nodes.lock().remember(link, stat.clone(), asked_at) else { continue };
+            // A command's append has parted it from the node that this transaction's programs append to.
+            let is_ahead = |it: &Arc<Node>| it.number != node.number && it.state.lock().is_dirty();
+            if self.is_transaction && !has_committed && self.versions_of(&node).iter().any(is_ahead) {
+                self.give_back(&node);
+                self.commit_appends(stat.inode, thread).await;
+                has_committed = true;
+                continue;
+            }
             let mut nodes = self.nodes.lock();
-            let Some(mut node) = nodes.remember(link, stat.clone(), asked_at) else { continue };
             if reserves && node.kind == Kind::File {
-                if let Try::SecondToWrite { appends } = this_try {
-                    node = nodes.exchange_for_writers_node(link, node, (stat, asked_at), appends);
-                } else if this_try == Try::SecondAlone && !node.state.lock().is_secured {
+                if this_try == Try::SecondToWrite {
+                    node = nodes.exchange_for_writers_node(link, node, stat, asked_at);
+                } else if this_try == Try::SecondAlone && !node.state.lock().is_live_with_lease() {
                     let shared = std::mem::replace(&mut node, nodes.add_retired(link, stat, asked_at));
                     nodes.forget(shared.number, 1);
                 }
             } else if reserves && node.kind == Kind::Dir {
                 nodes.note_restless(link);
             }
-            self.note_glimpse(&node, thread);
             if reserves {
                 self.threads.reserve(thread, link.folder.number, Reservation { node: node.number, ..found });
             }
@@ -91,8 +98,7 @@ impl Tree {
         thread: u32,
         reserves: bool,
     ) -> Result<(Reservation, Stat)> {
-        let (retrier, step) =
-            (reserves.then_some(thread), |path: &FsPath| [self.glimpse(thread), vec![stat_op(path)]].concat());
+        let (retrier, step) = (reserves.then_some(thread), |path: &FsPath| vec![stat_op(path)]);
         let files = if retrier.is_some() { tenant.files.consistent().await? } else { tenant.files.clone() };
         let (asked, node) = (self.asking(), link.folder.number);
         let folder = retrier.and_then(|thread| self.threads.just_found(thread, tenant.number, node));
@@ -135,7 +141,8 @@ impl Tree {
     /// Returns whether the file had any. It may not wait for the door.
     async fn commit_appends(self: &Arc<Self>, file: InodeId, thread: u32) -> bool {
         let mut versions = self.nodes.lock().of_inode(file);
-        versions.retain(|version| Some(version.state.lock()).is_some_and(|it| it.is_dirty() && !it.is_secured));
+        versions
+            .retain(|version| Some(version.state.lock()).is_some_and(|it| it.is_dirty() && !it.is_live_with_lease()));
         for version in &versions {
             self.await_seal(version, Some(thread), DOOR_TIME_MAX).await;
             _ = self.commit(version).await;
@@ -395,7 +402,7 @@ impl Tree {
         let has_died = if open.is_empty() || links > 1 {
             run(None).await.map(|()| links <= 1)
         } else {
-            self.catch_up_followers(&node).await;
+            node.state.lock().seal();
             self.take_last_name(&node, &open, run).await
         }?;
         self.note_names_changed(&link.folder);

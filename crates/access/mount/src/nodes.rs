@@ -9,7 +9,6 @@
 
 use std::collections::hash_map::Entry;
 use std::ffi::OsStr;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -23,7 +22,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use crate::fault::{FuseError, Result};
 use crate::lock_table::Locks;
 use crate::state::{State, Verdict};
-use crate::tenure::Tenure;
+use crate::tenure::{Queueing, Tenure};
 
 /// The most hard links remembered of one file.
 const NAMES_MAX: usize = 8;
@@ -48,6 +47,8 @@ pub struct Node {
     pub purging: tokio::sync::Mutex<()>,
     /// A move holds a receiver for as long as the kernel may have the pages or size of the version before.
     pub reloading: watch::Sender<()>,
+    /// Each visit that may give the kernel a size has a copy.
+    pub sizing: Arc<()>,
     /// Each removal of a link holds a receiver until the kernel is known to have counted it.
     pub unlinking: watch::Sender<()>,
     /// Ends a commit that is under way, when its writes are given up.
@@ -69,8 +70,7 @@ pub struct SharedInode {
     pub securing: watch::Sender<()>,
     /// Held by a node that is about to be secured or edited, while it waits for the file's other nodes to give way.
     pub succession: tokio::sync::Mutex<()>,
-    /// The tick of the last edit, through any node.
-    pub edited_at: AtomicU64,
+    pub queueing: Mutex<Queueing>,
     pub tenure: Mutex<Option<Tenure>>,
     pub locks: Locks,
 }
@@ -201,28 +201,17 @@ impl Nodes {
     }
 
     /// For a lookup by one who is about to write: gives the writers' node in place of the one that it has `found` for this stat.
-    pub fn exchange_for_writers_node(
-        &mut self,
-        link: &Link,
-        found: Arc<Node>,
-        (stat, asked_at): (Stat, u64),
-        appends: bool,
-    ) -> Arc<Node> {
-        let promise = |state: &mut State| state.promised_until = Instant::now() + PROMISE_TIME;
-        let mut node = self.writers_node(found.inode).unwrap_or_else(|| found.clone());
-        let is_left_to_readers = {
-            let state = &mut *node.state.lock();
-            let is_left = state.is_left_to_readers(appends);
-            state.is_retired |= is_left;
-            if !is_left {
-                promise(state);
-            }
-            is_left
-        };
-        if is_left_to_readers {
-            node = self.add(stat, asked_at);
-            promise(&mut node.state.lock());
+    pub fn exchange_for_writers_node(&mut self, link: &Link, found: Arc<Node>, stat: Stat, asked_at: u64) -> Arc<Node> {
+        for version in self.of_inode(found.inode).iter().filter(|it| it.number != found.number) {
+            let state = &mut *version.state.lock();
+            state.is_shunned |= !state.is_secured && state.is_kept_for_readers_from(&stat);
         }
+        let mut node = self.writers_node(found.inode).unwrap_or_else(|| found.clone());
+        if node.state.lock().shares_pages() {
+            node.state.lock().is_retired = true;
+            node = self.add(stat, asked_at);
+        }
+        node.state.lock().promised_until = Instant::now() + PROMISE_TIME;
         self.keep(node.number);
         self.add_name(&node, link.clone());
         self.forget(found.number, 1);
@@ -264,6 +253,7 @@ impl Nodes {
         let node = Arc::new(Node {
             number,
             claim: Arc::default(),
+            sizing: Arc::default(),
             inode: stat.inode,
             kind: stat.kind,
             shared: others.first().map(|other| other.shared.clone()).unwrap_or_default(),

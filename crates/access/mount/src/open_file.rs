@@ -79,9 +79,14 @@ impl OpenFile {
         at_open.is_some_and(|at_open| at_open != self.node.state.lock().resizings)
     }
 
-    /// For an open that has moved its node on.
+    /// It has missed nothing by the moves that its node has made during the open.
     pub fn note_size_at_open(&self) {
-        let resizings = self.node.state.lock().resizings;
+        let resizings = {
+            let state = &mut *self.node.state.lock();
+            let own = state.files.iter_mut().filter(|it| it.handle == self.handle);
+            own.for_each(|it| (it.missed_end, it.has_missed_a_change) = (None, false));
+            state.resizings
+        };
         *self.resizings.lock() = Some(resizings);
     }
 

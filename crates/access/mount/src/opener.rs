@@ -17,18 +17,15 @@ const BURST_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Opening {
     pub access: OpenAccess,
     pub appends: bool,
-    /// Whether it appends [without reading the size](crate::blind_appends), and so may have no position.
-    pub is_blind: bool,
     /// Whether the answer to the kernel can name a [backing file](crate::shared_pages).
     pub may_pass_through: bool,
-    pub thread: u32,
     pub process: Option<u32>,
 }
 
 impl Opening {
     /// By no thread of a program's.
     pub fn of(access: OpenAccess, appends: bool) -> Self {
-        Self { access, appends, is_blind: false, may_pass_through: false, thread: 0, process: None }
+        Self { access, appends, may_pass_through: false, process: None }
     }
 
     /// How a transaction must guard a file that is opened so.
@@ -58,6 +55,12 @@ pub struct Opener {
     pub loss: Option<FuseError>,
     /// Whether its process has been [told](crate::tree::Tree::alerts_follower) that the file has been rewritten.
     pub is_alerted: bool,
+    /// Whether its open has yet to find out if its node's appends will land where they are shown.
+    pub is_waiting_to_read: bool,
+    /// The end that the file had before another client made it longer, until its program [asks for the size](crate::overwrites).
+    pub missed_end: Option<u64>,
+    /// Whether it could read old pages after another client had changed the file, and nothing has been read since.
+    pub has_missed_a_change: bool,
 }
 
 impl Opener {

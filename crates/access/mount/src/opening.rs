@@ -15,6 +15,7 @@ use pactfs_types::{FsPath, InodeId};
 
 use crate::attributes::NewMode;
 use crate::base::Base;
+use crate::door::DOOR_TIME_MAX;
 use crate::fault::{FuseError, Result};
 use crate::live::Occasion;
 use crate::names::Made;
@@ -90,9 +91,11 @@ impl Tree {
     async fn secure_at_open(self: &Arc<Self>, file: &OpenFile, may_move: bool) -> Result<()> {
         let (node, occasion) = (&file.node, Occasion::Open { may_move });
         match file.guard() {
-            None => return Ok(()),
+            None => return self.secure_appends_for_reader(file).await,
             Some(Guard::Appending) if self.is_transaction => drop(self.set_guard(file, Guard::Appending).await?),
             Some(_) if self.is_transaction || !file.appends => drop(self.secure(file, occasion).await?),
+            // So the kernel has the true end before the first append, as it mostly has for a shell's `>>`.
+            Some(_) if node.state.lock().shows_appends() => drop(self.secure(file, occasion).await?),
             // An append needs no lease, but its descriptor is to show all that has committed.
             Some(_) if may_move && node.state.lock().is_retired => drop(self.make_newest(file, occasion, false).await?),
             Some(_) => {}
@@ -100,6 +103,29 @@ impl Tree {
         node.reloading.closed().await;
         file.note_size_at_open();
         Ok(())
+    }
+
+    /// A new reader is shown its node's uncommitted appends, so no other client's may come before them. If one has, it is stale.
+    async fn secure_appends_for_reader(self: &Arc<Self>, reader: &OpenFile) -> Result<()> {
+        let node = &reader.node;
+        // Meanwhile it has seen nothing, so nobody need wait for it, and nothing can mislead it.
+        let is_in_doubt = || {
+            let state = &mut *node.state.lock();
+            let is_unleased = state.is_dirty() && !state.is_secured && !state.has_writes_in_place();
+            let is_in_doubt = state.sound_size.is_some() || is_unleased;
+            let own = state.files.iter_mut().filter(|it| it.handle == reader.handle);
+            own.for_each(|it| (it.is_waiting_to_read, it.is_misled) = (is_in_doubt, false));
+            is_in_doubt
+        };
+        if self.is_transaction || !is_in_doubt() {
+            return Ok(());
+        }
+        let appender = node.state.lock().leasing_writer();
+        match appender.and_then(|handle| self.file(handle).ok()) {
+            Some(appender) => _ = self.secure(&appender, Occasion::Open { may_move: false }).await,
+            None => _ = self.commit(node).await,
+        }
+        if is_in_doubt() { Err(FuseError::STALE) } else { Ok(()) }
     }
 
     /// If so the open is told that it is stale, and its next lookup gives it the right one.
@@ -112,13 +138,16 @@ impl Tree {
         if opening.access.write {
             self.revive_log(node).await;
         }
-        let would_mix = node.state.lock().would_mix(opening);
+        if !opening.access.write && node.state.lock().is_live_without_lease() {
+            // Its writer's open may be about to take the lease.
+            _ = tokio::time::timeout(DOOR_TIME_MAX, node.shifting.lock()).await;
+        }
         let is_misplaced = match opening.access.write {
             _ if self.is_transaction => false,
-            _ if would_mix => true,
+            true if node.state.lock().shares_pages() => true,
             true => !node.takes_new_writers() && self.nodes.lock().writers_node(node.inode).is_some(),
             // Its reads would recall the lease, and show others' rewrites.
-            false => Some(node.state.lock()).is_some_and(|it| it.is_live() && !it.is_secured),
+            false => node.state.lock().is_live_without_lease(),
         };
         is_misplaced || (!opening.appends && !node.takes_new_writers() && self.commit_other_nodes(node).await)
     }
@@ -190,9 +219,6 @@ impl Tree {
             if access.read && !may_move && retry.is_none() && (state.sound_size.is_some() || state.base.is_none()) {
                 return Err(FuseError::STALE);
             }
-            if retry.is_none() && opening.process.is_some() && !self.is_transaction && state.would_mix(opening) {
-                return Err(FuseError::STALE);
-            }
             if state.files.is_empty() {
                 self.choose_pages(node, &mut state, may_share);
             } else if state.shares_pages() && (access.write || !opening.may_pass_through) {
@@ -231,8 +257,7 @@ impl Tree {
         let newest = if pins && !self.is_transaction {
             self.open_newest_pinned(tenant, node, access).await
         } else {
-            let size_use = self.use_of_size_at_open(node, opening);
-            let step = |path: &FsPath| [self.open_step(path, access), size_use.clone(), vec![stat_op(path)]].concat();
+            let step = |path: &FsPath| [self.open_step(path, access), vec![stat_op(path)]].concat();
             self.run_on(&tenant.files, tenant, node, step).await.and_then(|(_, answered)| {
                 let answers = answers_of(answered)?;
                 let grip = self.grip_from(tenant, node.inode, &answers)?;
@@ -361,7 +386,7 @@ impl Tree {
         let Made { node, stat, answers } = self.make(maker, link, (Kind::File, mode), create, open).await?;
         let grip = answers.and_then(|answers| self.grip_from(tenant, node.inode, &answers).ok());
         let has_gone = grip.is_none();
-        if self.writes_behind.load(Ordering::Relaxed) {
+        if self.is_transaction {
             self.written.note_made(node.inode);
         }
         let grip = grip.unwrap_or_else(|| Grip { tenant: tenant.clone(), path: held_path(node.inode) });
@@ -404,6 +429,9 @@ impl Tree {
             is_misled: false,
             loss: None,
             is_alerted: false,
+            is_waiting_to_read: false,
+            missed_end: None,
+            has_missed_a_change: false,
         }
     }
 
@@ -411,7 +439,6 @@ impl Tree {
         if file.appends && !self.is_transaction {
             self.door.introduce();
         }
-        self.note_followers(file);
         self.open_files.lock().insert(file.handle, file.clone());
         if self.active.lock().insert(file.node.number, file.node.clone()).is_none() {
             self.nodes.lock().keep(file.node.number);
@@ -503,7 +530,7 @@ impl Tree {
         let mut active = self.active.lock();
         let mut state = node.state.lock();
         if state.reader().is_none() && (state.files.is_empty() || !state.is_private) {
-            (state.base, state.owed, state.spill) = (None, None, None);
+            (state.base, state.spill) = (None, None);
         }
         if state.files.is_empty() && !state.is_dirty() {
             if state.has_layers() {

@@ -61,6 +61,7 @@ impl State {
         if is_admitted {
             self.pages.note_read(range.clone());
             self.note_used();
+            self.files.iter_mut().for_each(|it| it.has_missed_a_change = false);
         }
         is_admitted
     }
@@ -114,6 +115,9 @@ impl Tree {
     }
 
     /// Call this before a `READ` is answered. One that `is_direct` fills no page.
+    ///
+    /// Whoever sees a new version's bytes may go on past the old end, where the kernel asks nothing, and drops a store. So the
+    /// kernel gets the size first, unless it has old pages to drop, which waits for this very `READ`.
     pub async fn await_right_to_read(
         self: &Arc<Self>,
         file: &OpenFile,
@@ -121,6 +125,19 @@ impl Tree {
         is_direct: bool,
     ) -> Result<()> {
         let node = &file.node;
+        self.await_admission(node, range, is_direct).await?;
+        let awaits_size = || {
+            let state = node.state.lock();
+            state.is_shedding && state.pages.fresh.is_none() && state.is_live()
+        };
+        let began = Instant::now();
+        while awaits_size() && began.elapsed() < self.timeout / 4 {
+            sleep(LOOK_GAP).await;
+        }
+        Ok(())
+    }
+
+    async fn await_admission(self: &Arc<Self>, node: &Arc<Node>, range: Range<u64>, is_direct: bool) -> Result<()> {
         let (key, answer) = {
             let state = &mut *node.state.lock();
             if !is_direct {
@@ -202,9 +219,8 @@ impl Tree {
         loop {
             let (before, known) = (size(), Arc::new(AtomicU64::default()));
             // The visit that gives it a new size then waits for the last pages, which a `READ` of our caller's may have locked.
-            if let Ok(asked) =
-                timeout(SIZE_LOOK_GAPS.end + 8 * gap, self.door.visit(node, Errand::AskSize(known.clone()))).await
-            {
+            let errand = Errand::AskSize(known.clone(), node.sizing.clone());
+            if let Ok(asked) = timeout(8 * gap, self.door.visit(node, errand)).await {
                 let (known, after) = (asked.map(|()| known.load(Ordering::SeqCst))?, size());
                 if known <= before.max(after) && (may_be_less || known >= before.min(after)) {
                     return Ok(());

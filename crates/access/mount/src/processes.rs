@@ -97,12 +97,6 @@ pub fn has_exited(process: u32) -> bool {
     status(process, ["FDSize:", "Threads:"]).is_none_or(|found| found == [0, 1])
 }
 
-/// False too if we may not look.
-pub fn is_shell(thread: u32) -> bool {
-    const SHELLS: [&str; 9] = ["sh", "ash", "bash", "busybox", "dash", "ksh", "ksh93", "tcsh", "zsh"];
-    fs::read_link(format!("/proc/{thread}/exe")).is_ok_and(|program| SHELLS.iter().any(|name| program.ends_with(name)))
-}
-
 pub fn has_one_thread(process: u32) -> bool {
     status(process, ["Threads:"]) == Some([1])
 }

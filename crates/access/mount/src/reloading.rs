@@ -8,6 +8,7 @@ use pactfs_types::op::Stat;
 
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
 use crate::lock_table::Owner;
 use crate::moving::Moved;
 use crate::nodes::Node;
@@ -91,6 +92,8 @@ impl Tree {
             for (file, answers) in files.iter().zip(tenant.files.run_steps(steps).await?) {
                 let Ok(Ok(stat)) = answers.map(last_stat) else { continue };
                 self.break_off_if_displaced(&file.node, &stat).await;
+                self.catch_up_for_stat(&file.node, &stat).await;
+                file.node.reloading.closed().await;
                 if let Some(following) = self.learn_and_follow(&file.node, &stat, asked_at) {
                     _ = following.await;
                 }
@@ -119,8 +122,7 @@ impl Tree {
         let has_misled_readers = {
             let state = &mut *node.state.lock();
             if state.is_displaced_by(newest) {
-                state.diverge_at(state.settled_size);
-                state.is_broken_off = true;
+                state.break_off();
             }
             state.has_misled_readers()
         };
@@ -187,7 +189,7 @@ impl Tree {
         }
         let needs_kernels_lock = node.state.lock().needs_kernels_lock_to_move();
         let held = if needs_kernels_lock { self.door.hold(node, self.timeout).await.ok() } else { None };
-        match self.move_on(file, held, None, false).await {
+        match self.move_on(file, held, Occasion::Lock, false).await {
             Ok(Moved::HeldBack(owners)) => return Ok(Some(Obstacle { node: node.clone(), owners })),
             Ok(Moved::Done(shedding)) => drop(shedding),
             Err(FuseError::STALE) if has_gone(file).await => node.state.lock().note_gone(),
@@ -199,7 +201,9 @@ impl Tree {
 
     /// A node that has only missed appends keeps its pages. Returns false if it must move on in the usual way.
     async fn grow_for_lock(&self, node: &Node) -> Result<bool> {
-        let Some(reader) = Some(node.state.lock()).filter(|it| !it.is_live()).and_then(|it| it.reader()) else {
+        let Some(reader) =
+            Some(node.state.lock()).filter(|it| it.leasing_writer().is_none()).and_then(|it| it.reader())
+        else {
             return Ok(false);
         };
         let Ok(newest) = self.pin(&reader).await else { return Ok(false) };

@@ -4,8 +4,9 @@
 //! So from the first change to an older file on, all mtimes move to the end, in their order. Earlier new files keep theirs, as if
 //! they had been renamed into place: programs record those, as Python does in each `.pyc`. Every ctime moves, for `tar -g`.
 
+use std::sync::atomic::Ordering;
+
 use pactfs_types::op::{AttributeChange, Op, held_path};
-use pactfs_types::open_files::SizeUse;
 
 use crate::attributes::now_ns;
 use crate::stats::{last_stat, stat_op};
@@ -21,10 +22,13 @@ impl Tree {
         let (Tenants::One(tenant), Written { made, older, since_ns }) = (&self.tenants, self.written.take()) else {
             return Ok(());
         };
+        // A task that has only made files is spared the steps.
+        if since_ns.is_none() && !self.writes_behind.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         let mut files = Vec::from_iter(made.into_iter().chain(older).map(|file| (None, held_path(file))));
         for some in files.chunks_mut(STEPS_AT_ONCE).filter(|_| since_ns.is_some()) {
-            let step = |path| vec![Op::UseSizes(SizeUse::Unused { glimpsed_by: None }), stat_op(path)];
-            let stats = tenant.files.run_steps(some.iter().map(|(_, path)| step(path)).collect()).await?;
+            let stats = tenant.files.run_steps(some.iter().map(|(_, path)| vec![stat_op(path)]).collect()).await?;
             for ((mtime_ns, _), stat) in some.iter_mut().zip(stats) {
                 let stat = stat.ok().and_then(|answers| last_stat(answers).ok());
                 *mtime_ns = stat.map(|it| it.mtime_ns).filter(|&ns| Some(ns) >= since_ns && ns <= now_ns());

@@ -83,15 +83,6 @@ pub struct State {
     pub pages: Pages,
     /// If its open files have [those of other mounts](crate::shared_pages) instead.
     pub shared_pages: Option<SharedPages>,
-    /// Whether its readers are kept apart from this mount's appenders, as [`followers`](crate::followers).
-    pub is_follower: bool,
-    /// If so: the tick up to which it has this mount's edits, and whether one of those that it lacks is not an append.
-    pub caught_up_at: u64,
-    pub owes_a_move: bool,
-    /// The version that it then owes a move to, in case another client removes the file first.
-    pub owed: Option<Base>,
-    /// Whether more was written while it last caught up.
-    pub is_outrun: bool,
     /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
     pub moves: u64,
     pub moved_at: u64,
@@ -149,9 +140,6 @@ pub struct State {
     pub is_told: bool,
     /// Whether a `close` has said so, which its program may not have checked.
     pub has_failed_a_close: bool,
-    /// In a transaction: the threads that have just looked it up, and whether its size may not [count as read](crate::blind_appends).
-    pub glimpsed_by: Vec<u32>,
-    pub is_size_unread: bool,
 }
 
 impl State {
@@ -176,11 +164,6 @@ impl State {
             promised_until: Instant::now(),
             pages: Pages::default(),
             shared_pages: None,
-            is_follower: false,
-            caught_up_at: 0,
-            owes_a_move: false,
-            owed: None,
-            is_outrun: false,
             moves: 0,
             moved_at: 0,
             is_shedding: false,
@@ -210,8 +193,6 @@ impl State {
             has_refused_bytes: false,
             is_told: false,
             has_failed_a_close: false,
-            glimpsed_by: Vec::new(),
-            is_size_unread: false,
         }
     }
 
@@ -241,7 +222,8 @@ impl State {
         self.refreshed = Instant::now();
         if stat.kind != Kind::File || (self.is_version_of(stat) && !self.has_layers() && stat.size == self.stat.size) {
             self.stat = stat.clone();
-        } else {
+        // A `stat` by path is a lookup and then a question, and must not get one commit's mode with another's size.
+        } else if !self.files.is_empty() || self.has_layers() {
             let Stat { mode, acls, owner, group, links, copies, .. } = stat.clone();
             self.stat = Stat { mode, acls, owner, group, links, copies, ..self.stat.clone() };
         }
@@ -267,7 +249,6 @@ impl State {
         (self.loss, self.doubt, self.setback, self.sealed, self.open) = Default::default();
         (self.sound_size, self.is_broken_off, self.shifting_to, self.is_being_resized) = (None, false, None, false);
         (self.moves, self.moved_at, self.changed_at) = (self.moves + 1, tick, tick);
-        self.owed = None;
         self.withdrawn.clear();
         self.lineage.clear();
     }
@@ -334,6 +315,12 @@ impl State {
         self.busy_until = Instant::now() + IDLE_TIME;
     }
 
+    /// Appends keep no lease from those who want it.
+    pub fn is_busy(&self) -> bool {
+        self.busy_until > Instant::now()
+            && (self.files.iter().any(Opener::writes_in_place) || self.has_writes_in_place())
+    }
+
     /// For a node whose programs have finished for now.
     pub fn note_idle(&mut self) {
         (self.busy_until, self.written_at) = (Instant::now(), None);
@@ -349,10 +336,16 @@ impl State {
         self.diverge();
     }
 
-    /// Whether it has writes that must commit before its lease is returned. Those include a live node's appends, which its
-    /// readers have been shown, and which another client's would displace.
+    /// As `diverge`, and its readers get an error past what has committed.
+    pub fn break_off(&mut self) {
+        self.diverge_at(self.settled_size);
+        self.is_broken_off = true;
+    }
+
+    /// Whether it has writes that must commit before its lease is returned. Those include appends that its readers have
+    /// been shown, and which another client's would displace.
     pub fn has_leased_writes(&self) -> bool {
-        self.has_writes_in_place() || (self.is_dirty() && self.is_live())
+        self.has_writes_in_place() || (self.is_dirty() && (self.is_live() || self.has_plain_readers()))
     }
 
     /// Whether it has such writes, or is secured for descriptors that can make them.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fault::{FuseError, Result};
+use crate::headroom::Headroom;
 use crate::{Caching, Scope};
 
 /// An account can be removed and its number given to somebody else. Asking at every call could mean a trip to LDAP.
@@ -27,6 +28,8 @@ pub struct Tenant {
     pub client: Option<Client>,
     /// Whether what it reads of larger files is kept for this process's other mounts.
     pub shares_pieces: bool,
+    /// A worker's mounts need none, since a refused write fails their script whether or not its program has heard.
+    pub headroom: Option<Arc<tokio::sync::Mutex<Headroom>>>,
 }
 
 /// A tenant's way to an open file, whatever becomes of its names and its mode: a handle, or in a transaction a held path.
@@ -63,8 +66,10 @@ pub struct AllUsers {
 
 impl Tenants {
     pub fn new(scope: Scope, Caching { leases, shared_pieces, .. }: Caching) -> Self {
-        let one =
-            |files, client| Self::One(Arc::new(Tenant { number: 0, files, client, shares_pieces: shared_pieces }));
+        let headroom = (!shared_pieces).then(Arc::default);
+        let one = |files, client| {
+            Self::One(Arc::new(Tenant { number: 0, files, client, shares_pieces: shared_pieces, headroom }))
+        };
         match scope {
             Scope::Everyday(client) => one(files_of(&client, leases), Some(client)),
             Scope::Transaction(files) => one(files, None),
@@ -171,6 +176,7 @@ impl AllUsers {
             files: files_of(&client, self.leases),
             client: Some(client),
             shares_pieces: false,
+            headroom: Some(Arc::default()),
         });
         admitted.push((name, tenant.clone()));
         Ok(tenant)

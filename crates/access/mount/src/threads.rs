@@ -47,9 +47,7 @@ pub enum Try {
     /// Also give a node of its own, which nobody can move on before it is opened.
     SecondAlone,
     /// Give the node that the file's writers share, even if it has yet to move on to the newest version.
-    SecondToWrite {
-        appends: bool,
-    },
+    SecondToWrite,
 }
 
 enum Note {

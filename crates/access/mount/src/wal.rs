@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering;
 use fuser::Errno;
 
 use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
 use crate::moving::SQLITE_LOCK_BYTES;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
@@ -72,7 +73,9 @@ impl Tree {
             };
             if let Some(Ok(writer)) = writer.map(|handle| self.file(handle)) {
                 self.losses.outlive(&node);
-                drop(self.move_on(&writer, self.door.hold(&node, self.timeout).await.ok(), None, false).await);
+                drop(
+                    self.move_on(&writer, self.door.hold(&node, self.timeout).await.ok(), Occasion::Lock, false).await,
+                );
                 node.reloading.closed().await;
             }
         }

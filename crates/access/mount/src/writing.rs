@@ -66,6 +66,10 @@ impl Tree {
     pub async fn edit(self: &Arc<Self>, file: &OpenFile, edit: Edit) -> Result<()> {
         let written = if let Edit::Write { offset, data, .. } = &edit { Some((*offset, data.clone())) } else { None };
         let (appends, mut secured) = (matches!(edit, Edit::Write { appends: true, .. }), Secured::default());
+        let (had_misled_readers, old_size) = {
+            let state = file.node.state.lock();
+            (state.has_misled_readers(), state.stat.size)
+        };
         let mut edited = self.edit_in_order(file, edit, &mut secured).await;
         let has_moved = std::mem::take(&mut secured).shedding.is_some();
         // So that its program reads back the new version, and nobody reads an append where the kernel has wrongly put it.
@@ -73,12 +77,15 @@ impl Tree {
             Box::pin(self.purge_for_write(&file.node)).await;
         }
         if let (Ok(()), Some((offset, data))) = (edited, &written) {
-            if appends && file.node.state.lock().is_private {
-                self.repeat_for_followers(&file.node, data).await;
-            }
             edited = self.commit_if_last_frame(file, *offset, data).await;
+            let grown_bytes = (offset + data.len() as u64).saturating_sub(old_size);
+            if edited.is_ok() && grown_bytes > 0 {
+                edited = self.commit_if_over_quota(file, grown_bytes).await;
+            }
         }
-        if edited.is_err() && written.is_some() {
+        if written.is_some()
+            && (edited.is_err() || (!had_misled_readers && file.node.state.lock().has_misled_readers()))
+        {
             self.purge(&file.node).await;
         }
         edited
@@ -109,6 +116,7 @@ impl Tree {
         let node = &file.node;
         let moves =
             Some(node.state.lock()).filter(|it| !it.pages.may_be_outdated(&edit.overwritten())).map(|it| it.moves);
+        let kernels_ends = node.state.lock().kernels_ends();
         let _order = node.order.lock().await;
         if let Edit::WriteBack { .. } = edit {
             // Its program has gone on, so it is taken come what may. Its commit finds out if the node is out of date.
@@ -146,24 +154,34 @@ impl Tree {
             let meets_growth = state.shifting_to.is_some() && matches!(edit, Edit::Write { appends: true, .. });
             state.loss.is_some() || edit.appends_to(&state) || edit.appends_to_earlier_version(&state) || meets_growth
         };
-        // A live node's append takes the lease too, or it could land elsewhere than the node's mappings have shown it.
         let is_append = matches!(edit, Edit::Write { appends: true, .. });
-        if is_append
-            && !self.is_transaction
-            && Some(node.state.lock()).is_some_and(|it| it.is_live() && it.open.is_none())
-        {
+        let has_begun = |state: &State| state.open.is_some() || state.is_secured || state.is_private;
+        // An append that others are shown takes the lease too, or it could land elsewhere.
+        let is_shown = || {
+            let state = node.state.lock();
+            is_append && !self.is_transaction && state.leasing_writer().is_some() && state.open.is_none()
+        };
+        let mut _succession = None;
+        if !is_shown() && needs_no_lease() {
+            _succession = self.succeed_other_nodes(node, thread, has_begun).await?;
+        }
+        // A reader may have come meanwhile.
+        if is_shown() {
+            _succession = None;
             match self.secure(file, Occasion::Append).await {
                 Err(FuseError::STALE) => {}
                 result => *secured = result?,
             }
+            if needs_no_lease() {
+                _succession = self.succeed_other_nodes(node, thread, has_begun).await?;
+            }
         }
-        let mut _succession = None;
-        if needs_no_lease() {
-            let has_begun = |state: &State| state.open.is_some() || state.is_secured || state.is_private;
-            _succession = self.succeed_other_nodes(node, thread, has_begun).await?;
-        } else {
-            let written = thread.map(|_| edit.overwritten());
-            *secured = self.secure(file, Occasion::Edit(written)).await?;
+        if !needs_no_lease() {
+            _succession = None;
+            *secured = self.secure(file, Occasion::Edit).await?;
+            if thread.is_some() && !is_append {
+                self.check_overwrites_nothing_unseen(file, edit.overwritten(), kernels_ends).await?;
+            }
         }
         self.take(file, edit, fence, moves)
     }
@@ -184,8 +202,8 @@ impl Tree {
     }
 
     fn note_edited(&self, node: &Node) {
-        if self.writes_behind.load(Ordering::Relaxed) {
-            self.written.note_edited(node.inode);
+        if self.is_transaction {
+            self.written.note_edited(node.inode, Some(now_ns()));
         }
     }
 
@@ -297,6 +315,7 @@ impl Tree {
                 self.write(by, state, offset, data, false);
             }
             Edit::Truncate(size) => {
+                state.files.iter_mut().for_each(|it| (it.missed_end, it.has_missed_a_change) = (None, false));
                 state.cut_at = (size < state.stat.size).then(|| self.tick()).or(state.cut_at);
                 self.change_layer(by, state, false, |layer| layer.truncate(size));
             }
@@ -306,7 +325,6 @@ impl Tree {
             Edit::Extend(size) => self.change_layer(by, state, false, |layer| layer.extend(size)),
             Edit::Punch(range) => self.change_layer(by, state, false, |layer| layer.punch(range)),
         }
-        file.node.shared.edited_at.store(state.edited_at, Ordering::SeqCst);
         let is_due = state.sealed.len() > sealed || state.open.as_ref().is_some_and(Layer::is_full);
         drop(guard);
         if is_due {
@@ -483,6 +501,15 @@ impl Tree {
         }
         let sealed = self.seal_between_writes(node, thread).await;
         self.commit(node).await.and(sealed)
+    }
+
+    /// Commits what has been written to the file through its other nodes. The caller may have the kernel's lock on this one.
+    pub async fn commit_all_nodes(self: &Arc<Self>, node: &Node, thread: Option<u32>) -> Result<()> {
+        for other in self.versions_of(node).iter().filter(|it| it.number != node.number && it.state.lock().is_dirty()) {
+            let is_sealed = self.await_seal(other, thread, self.timeout / 4).await;
+            self.commit(other).await.and(if is_sealed { Ok(()) } else { Err(FuseError::IO) })?;
+        }
+        Ok(())
     }
 
     /// As `flush`, but first has the kernel write back what was stored through mappings.

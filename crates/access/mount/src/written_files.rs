@@ -4,8 +4,6 @@ use pactfs_types::InodeId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use crate::attributes::now_ns;
-
 #[derive(Default)]
 pub struct WrittenFiles(Mutex<Written>);
 
@@ -26,15 +24,12 @@ impl WrittenFiles {
         self.0.lock().made.insert(file);
     }
 
-    pub fn has_made(&self, file: InodeId) -> bool {
-        self.0.lock().made.contains(&file)
-    }
-
-    /// Call this before the edit takes its time.
-    pub fn note_edited(&self, file: InodeId) {
+    /// `time_ns` is no later than the one that the edit gives it. A time that a program has chosen moves no others.
+    pub fn note_edited(&self, file: InodeId, time_ns: Option<i64>) {
         let written = &mut *self.0.lock();
-        if !written.made.contains(&file) && written.older.insert(file) {
-            written.since_ns.get_or_insert_with(now_ns);
+        if !written.made.contains(&file) {
+            written.older.insert(file);
+            written.since_ns = written.since_ns.or(time_ns);
         }
     }
 }

@@ -139,7 +139,16 @@ pub enum Request {
 
     /// Waits until the client of `session` can have the file to itself. It takes the right to write. Answered by `Leased`,
     /// or after `wait_ms` by `Occupied`.
-    TakeLease { session: SessionId, path: FsPath, inode: InodeId, warrant: Option<Box<Warrant>>, wait_ms: u32 },
+    TakeLease {
+        session: SessionId,
+        path: FsPath,
+        inode: InodeId,
+        warrant: Option<Box<Warrant>>,
+        wait_ms: u32,
+        /// From the last [`Occupant`], if this goes on with an earlier wait.
+        #[serde(with = "Since::<9>")]
+        place: Option<u64>,
+    },
     /// Ends some leases, and gives each that is kept its whole time to answer a recall again. Answered by the `Standings`
     /// of those.
     TendLeases { kept: Vec<FileLease>, returned: Vec<FileLease> },
@@ -296,6 +305,12 @@ pub struct Occupant {
     pub name: String,
     /// Whether another client has a lock on the file, whose programs therefore take turns by themselves.
     pub is_locked: bool,
+    /// When it got the lease. `None` if that is just changing hands.
+    #[serde(with = "Since::<9>")]
+    pub since: Option<Position>,
+    /// The asker's place in the queue, which it keeps if its next request names it.
+    #[serde(with = "Since::<9>")]
+    pub place: u64,
 }
 
 impl FileLease {

@@ -17,7 +17,7 @@ pub use crate::answer::{
 use crate::coding::Coding;
 use crate::file_ranges::FileRanges;
 pub use crate::kind::Kind;
-use crate::open_files::{FileVersion, Guard, OpenAccess, SizeUse};
+use crate::open_files::{FileVersion, Guard, OpenAccess};
 use crate::quota::{Limit, QuotaSubject};
 use crate::schedules::Cadence;
 use crate::snapshots::ChangeCursor;
@@ -388,8 +388,6 @@ pub enum Op {
     /// For the rest of the step, a mode that is given for something new loses these bits, unless its folder has a default ACL.
     /// Since format 8.
     Umask(u16),
-    /// Says how far the sizes that the rest of its step is told count as read. Since format 8.
-    UseSizes(SizeUse),
     /// As `Mkdir` with `parents`, and marks each folder that it makes as [implied](crate::objects::IMPLIED_FOLDER). Since format 9.
     ImplyFolders {
         path: FsPath,
@@ -471,7 +469,6 @@ impl Op {
                 | Self::Totals { .. }
                 | Self::Confine { .. }
                 | Self::Umask(_)
-                | Self::UseSizes(_)
                 | Self::ExpectVersion { .. }
                 | Self::Arrival { .. }
         )

@@ -78,15 +78,6 @@ pub enum Guard {
     InPlace,
 }
 
-/// What becomes of the sizes in the stats of a transaction's mount. See [`Op::UseSizes`](crate::op::Op::UseSizes).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SizeUse {
-    /// The kernel is told, for a lookup by this thread. That is a read, but the thread's next step may withdraw it.
-    Glimpsed { thread: u32 },
-    /// No program is told. Nor has any been told what that thread has just glimpsed of the same file.
-    Unused { glimpsed_by: Option<u32> },
-}
-
 /// As on Linux, the two kinds do not exclude each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockKind {

@@ -2,7 +2,7 @@
 //! a mount names the version that it replaces.
 //!
 //! While a client holds one, no other's commit changes that file's bytes. Such a commit waits outside the sequencer, which
-//! *recalls* the lease, and so does a client that wants the lease itself. A file has one holder, whose own commits never
+//! *recalls* the lease, and so does a client that wants the lease itself. A file has one holder, whose mount's commits never
 //! wait, and leases are given in the order of [claims](Claim). So nobody starves, and no two wait for each other here.
 //!
 //! That is waiting for a client, so it is bounded. Only one who may write a file can take its lease, and that is broken if
@@ -47,14 +47,14 @@ struct Lease {
 #[derive(Default)]
 struct File {
     lease: Option<Lease>,
-    /// By number.
-    claims: BTreeMap<u64, Holder>,
+    /// By place, and then by number.
+    claims: BTreeMap<(u64, u64), Option<Holder>>,
     changed: watch::Sender<()>,
 }
 
 impl File {
-    fn is_leased_to_another(&self, client: Holder) -> bool {
-        self.lease.as_ref().is_some_and(|lease| lease.row.holder != client)
+    fn is_leased_to_another(&self, client: Option<Holder>) -> bool {
+        self.lease.as_ref().is_some_and(|lease| Some(lease.row.holder) != client)
     }
 
     fn is_wanted(&self) -> bool {
@@ -64,8 +64,8 @@ impl File {
     /// Whether this claim need wait no longer to take the lease, or to find that its client has it.
     fn is_next(&self, claim: &Claim) -> bool {
         match &self.lease {
-            Some(lease) => lease.row.holder == claim.client,
-            None => self.claims.keys().next() == Some(&claim.number),
+            Some(lease) => Some(lease.row.holder) == claim.client,
+            None => self.claims.keys().next() == Some(&claim.rank()),
         }
     }
 }
@@ -126,12 +126,19 @@ pub(crate) struct FileLeases(Mutex<Table>);
 /// A place in the queues of some files. While it lasts others' leases on them are recalled, and no later claim gets one.
 pub(crate) struct Claim {
     leases: Arc<FileLeases>,
+    /// The number of the first claim of this wait, which may span several requests.
+    pub place: u64,
     number: u64,
-    client: Holder,
+    /// `None` for a commit that is no mount's. A batch script's commands share a client with its mount, and must wait for that too.
+    client: Option<Holder>,
     files: Vec<InodeId>,
 }
 
 impl Claim {
+    fn rank(&self) -> (u64, u64) {
+        (self.place, self.number)
+    }
+
     /// An earlier claim may take one of them again, so a commit must still look in the sequencer.
     pub async fn files_are_free(&self) {
         for &inode in &self.files {
@@ -155,7 +162,7 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut table = self.leases.0.lock();
-        self.files.iter().for_each(|&inode| table.change(inode, |file| _ = file.claims.remove(&self.number)));
+        self.files.iter().for_each(|&inode| table.change(inode, |file| _ = file.claims.remove(&self.rank())));
     }
 }
 
@@ -169,20 +176,27 @@ impl FileLeases {
     }
 
     /// Whether a commit must wait. Call this in the sequencer.
-    pub fn claim_for(self: &Arc<Self>, edited: Vec<InodeId>, client: Holder) -> Option<Claim> {
+    pub fn claim_for(self: &Arc<Self>, edited: Vec<InodeId>, client: Option<Holder>) -> Option<Claim> {
         let table = self.0.lock();
         let is_leased = |inode| table.files.get(&inode).is_some_and(|file| file.is_leased_to_another(client));
         let must_wait = edited.iter().copied().any(is_leased);
         drop(table);
-        must_wait.then(|| self.claim(edited, client))
+        must_wait.then(|| self.claim(edited, client, None))
     }
 
-    pub fn claim(self: &Arc<Self>, files: impl IntoIterator<Item = InodeId>, client: Holder) -> Claim {
+    /// A `place` that a predecessor has given may lie beyond all of ours.
+    pub fn claim(
+        self: &Arc<Self>,
+        files: impl IntoIterator<Item = InodeId>,
+        client: Option<Holder>,
+        place: Option<u64>,
+    ) -> Claim {
         let (files, mut table) = (Vec::from_iter(files), self.0.lock());
         table.claims_made += 1;
         let number = table.claims_made;
-        files.iter().for_each(|&inode| table.change(inode, |file| _ = file.claims.insert(number, client)));
-        Claim { leases: self.clone(), number, client, files }
+        let place = place.map_or(number, |place| place.min(number));
+        files.iter().for_each(|&inode| table.change(inode, |file| _ = file.claims.insert((place, number), client)));
+        Claim { leases: self.clone(), place, number, client, files }
     }
 
     /// `None` unless it is the claim's turn. Also tells whether the lease is new. A user may have `leases_max`.
@@ -194,7 +208,8 @@ impl FileLeases {
         leases_max: usize,
     ) -> Result<Option<(FileLease, bool)>, Error> {
         let (mut table, inode, name) = (self.0.lock(), claim.files[0], &user.name);
-        let lease = |since| FileLease { inode, client: claim.client.client, since };
+        let holder = claim.client.ok_or_else(|| Error::invalid("a commit takes no lease"))?;
+        let lease = |since| FileLease { inode, client: holder.client, since };
         match &table.files[&inode] {
             file if !file.is_next(claim) => return Ok(None),
             File { lease: Some(own), .. } => return Ok(Some((lease(own.row.since), false))),
@@ -207,7 +222,7 @@ impl FileLeases {
         if table.leases_by_user.get(name).is_some_and(|&leases| leases >= leases_max) {
             return Err(Error::unavailable(format!("{name} has too many files open for writing")));
         }
-        let row = LeaseRow { holder: claim.client, user: name.clone(), since: draft.position() };
+        let row = LeaseRow { holder, user: name.clone(), since: draft.position() };
         draft.set(file_leases_key().with(inode), &row);
         table.add(inode, row);
         Ok(Some((lease(draft.position()), true)))
@@ -230,6 +245,10 @@ impl FileLeases {
         self.0.lock().files.get(&file)?.lease.as_ref().map(|it| (it.row.holder, it.row.user.clone()))
     }
 
+    pub fn held_since(&self, file: InodeId) -> Option<Position> {
+        self.0.lock().files.get(&file)?.lease.as_ref().map(|it| it.row.since)
+    }
+
     pub fn tend(&self, lease: FileLease, opener: Bearer) -> Standing {
         self.0.lock().tend(lease, opener)
     }
@@ -249,7 +268,7 @@ impl FileLeases {
                 let table = self.0.lock();
                 let untold = table.untold.range((holder.client, InodeId::default())..);
                 let files = untold.take_while(|(client, _)| *client == holder.client).map(|&(_, file)| file);
-                let own = files.filter(|file| !table.files[file].is_leased_to_another(holder));
+                let own = files.filter(|file| !table.files[file].is_leased_to_another(Some(holder)));
                 let page = Vec::from_iter(own.take(PIN_PAGE_MAX));
                 if !page.is_empty() {
                     return page;

@@ -31,17 +31,19 @@ impl Client {
     }
 
     /// Has other clients' commits to this file's bytes wait. [Tend](Self::tend_leases) it often. If another still has it
-    /// after `wait`, which must be less than the timeout, this gives who that is.
+    /// after `wait`, which must be less than the timeout, this gives who that is, and a `place` with which to ask again.
     pub async fn take_lease(
         &self,
         path: &FsPath,
         inode: InodeId,
+        place: Option<u64>,
         wait: Duration,
     ) -> Result<Result<FileLease, Occupant>> {
         loop {
             let (session, warrant) = (self.login.session().await?, self.login.warrant().cloned().map(Box::new));
             let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
-            let request = Request::TakeLease { session: session.id, path: path.clone(), inode, warrant, wait_ms };
+            let request =
+                Request::TakeLease { session: session.id, path: path.clone(), inode, warrant, wait_ms, place };
             match self.request(&request).await {
                 Ok(Response::Leased(lease)) => return Ok(Ok(lease)),
                 Ok(Response::Occupied(occupant)) => return Ok(Err(occupant)),

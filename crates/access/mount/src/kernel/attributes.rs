@@ -54,22 +54,19 @@ impl KernelRequests {
         if self.tree.door.is_visitor(request.thread) {
             return Ok(self.attributes(&self.kernels_stat(&node)));
         }
-        if self.tree.is_transaction && !self.tree.note_size_asked(&node, request.thread, handle.is_some()).await? {
-            return Ok(self.attributes(&self.kernels_stat(&node)));
-        }
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
-        self.tree.catch_up_with_own_mount(&node, Some(request.thread), handle.is_some()).await;
         if handle.is_none() {
             self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;
             has_true_links = tokio::time::timeout(DOOR_TIME_MAX, node.unlinking.closed()).await.is_ok();
-        } else if Some(node.state.lock()).is_some_and(|it| it.is_live() && !it.is_secured) {
+        } else if node.state.lock().is_live_without_lease() {
             self.tree.refresh(self.caller(request), &node).await?;
         }
         node.check_may_be_followed(handle, request.thread)?;
         let time = if handle.is_some() { DOOR_TIME_MAX } else { self.tree.timeout };
         let size = node.size_when_grown(time, handle.map(|_| request.thread)).await;
+        node.note_size_told(handle, request.thread, size);
         let stat = if has_true_links { self.tree.shown(&node) } else { self.kernels_stat(&node) };
         Ok(self.attributes(&Stat { size, ..stat }))
     }
@@ -97,7 +94,7 @@ impl KernelRequests {
         self.answer_with_retry(
             request,
             set.await,
-            if asked.size.is_some() { Try::SecondToWrite { appends: false } } else { Try::Second },
+            if asked.size.is_some() { Try::SecondToWrite } else { Try::Second },
         )?;
         let (stat, told_size) = (self.tree.shown(&node), node.state.lock().told_size);
         Ok(self.attributes(&Stat { size: told_size.unwrap_or(stat.size), ..stat }))

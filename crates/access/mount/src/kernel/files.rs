@@ -110,8 +110,7 @@ impl KernelRequests {
             let rights = Rights { execute: true, ..Rights::default() };
             self.answer(request, tree.check_rights(&tenant, &node, request.thread, rights).await)?;
         }
-        let opening = opening(request, flags);
-        let opening = Opening { may_pass_through: true, is_blind: tree.appends_blindly(&node, opening), ..opening };
+        let opening = Opening { may_pass_through: true, ..opening(request, flags) };
         let retry = tree.threads.end_path(thread);
         let is_as_tail = flags.0 & (O_ACCMODE | O_NONBLOCK) == O_RDONLY | O_NONBLOCK;
         if is_as_tail && opening.process.is_some_and(|process| tree.alerts_follower(&node, process)) {
@@ -124,7 +123,7 @@ impl KernelRequests {
             tree.threads.note_opened(thread, file.handle);
         }
         tree.note_if_log(&file.node, flags);
-        Ok((file.handle, tree.backing_of(&file).await.map_or(Opened::As(opened_as(opening)), Opened::Through)))
+        Ok((file.handle, tree.backing_of(&file).await.map_or(Opened::As(OPENED), Opened::Through)))
     }
 
     async fn open_past(&self, request: &Call, ino: INodeNo, flags: OpenFlags) -> fault::Result<FileHandle> {
@@ -157,7 +156,14 @@ impl KernelRequests {
         let flushed = match file.access.write {
             true if self.tree.awaits_first_write(&file).await => Ok(()),
             true if self.tree.is_written_behind(&file) => file.node.state.lock().check_no_loss(),
-            true => self.tree.flush(&file.node, Some(request.thread)).await,
+            true => {
+                let is_dirty = file.node.state.lock().is_dirty();
+                let flushed = self.tree.flush(&file.node, Some(request.thread)).await;
+                if is_dirty && flushed.is_ok() {
+                    self.tree.show_to_other_nodes(&file.node).await;
+                }
+                flushed
+            }
             false => Ok(()),
         };
         let unlocked =
@@ -189,9 +195,16 @@ impl KernelRequests {
         }
         let file = self.tree.file(handle)?;
         if !file.access.write {
-            return Ok(self.tree.commit(&node).await.and_then(|()| self.tree.losses.check_none_untold(&node))?);
+            self.tree.commit(&node).await?;
+            self.tree.commit_all_nodes(&node, Some(request.thread)).await?;
+            return Ok(self.tree.losses.check_none_untold(&node)?);
         }
+        let is_dirty = node.state.lock().is_dirty();
         self.tell(&file, self.tree.commit(&node).await)?;
+        self.tree.commit_all_nodes(&node, Some(request.thread)).await?;
+        if is_dirty {
+            self.tree.show_to_other_nodes(&node).await;
+        }
         Ok(file.check_may_write()?)
     }
 
@@ -218,15 +231,11 @@ impl KernelRequests {
 }
 
 fn second_try(opening: Opening) -> Try {
-    if opening.access.write { Try::SecondToWrite { appends: opening.appends } } else { Try::SecondAlone }
+    if opening.access.write { Try::SecondToWrite } else { Try::SecondAlone }
 }
 
 fn opening(request: &Call, flags: OpenFlags) -> Opening {
     let (mode, appends, thread) = (flags.0 & O_ACCMODE, flags.0 & O_APPEND != 0, request.thread);
     let access = OpenAccess { read: mode != O_WRONLY, write: mode != O_RDONLY };
-    Opening { thread, process: process_of(thread), ..Opening::of(access, appends) }
-}
-
-fn opened_as(opening: Opening) -> FopenFlags {
-    if opening.is_blind { OPENED | FopenFlags::FOPEN_NONSEEKABLE } else { OPENED }
+    Opening { process: process_of(thread), ..Opening::of(access, appends) }
 }

@@ -94,7 +94,7 @@ impl KernelRequests {
         let tenant = self.caller(request).await?;
         self.tree.check_not_ended()?;
         let Some(holder) = self.tree.fence_of(tenant.number, request.thread).await else { return Ok(tenant) };
-        Ok(Arc::new(Tenant { files: holder.files(), client: tenant.client.clone(), ..*tenant }))
+        Ok(Arc::new(Tenant { files: holder.files(), client: tenant.client.clone(), headroom: None, ..*tenant }))
     }
 
     fn link_at(&self, parent: INodeNo, name: &OsStr) -> fault::Result<Link> {

@@ -54,14 +54,14 @@ impl Coordinator {
         peer: &Identity,
         applicant: Applicant<'_>,
         session: Arc<Session>,
-        path: FsPath,
-        inode: InodeId,
+        (path, inode): (FsPath, InodeId),
+        place: Option<u64>,
         wait: Duration,
     ) -> Result<Response, Refusal> {
         let _waiter = self.gate.admit_lease_request(&session.user.name)?;
         self.gate.check_ledger_room(&session.user, 1)?;
         self.check_may_write(&session, applicant, &path, inode).await?;
-        let claim = Arc::new(self.file_leases.claim([inode], session.holder()));
+        let claim = Arc::new(self.file_leases.claim([inode], Some(session.holder()), place));
         loop {
             let mut is_next = pin!(claim.is_next());
             if is_next.as_mut().now_or_never().is_none() {
@@ -70,7 +70,8 @@ impl Coordinator {
                     Err(_) => {
                         let (name, is_locked) =
                             (self.describe_holder(inode), self.file_locks.is_locked_against(inode, session.id));
-                        return Ok(Response::Occupied(Occupant { name, is_locked }));
+                        let (since, place) = (self.file_leases.held_since(inode), claim.place);
+                        return Ok(Response::Occupied(Occupant { name, is_locked, since, place }));
                     }
                 }
                 // Or a user who had queued many claims could keep a file long after he had lost that right.

@@ -112,10 +112,10 @@ impl Coordinator {
                 let outcome = self.pipeline.submit(move |draft| txn_table::outcome(draft.view(), txn)).await?;
                 self.vouch_for(txn, outcome.ok_or_else(|| forgotten(txn))?).map(Response::Outcome)
             }
-            Request::TakeLease { session, path, inode, warrant, wait_ms } => {
+            Request::TakeLease { session, path, inode, warrant, wait_ms, place } => {
                 let session = self.session_to_lease(peer, session, warrant.as_deref()).await?;
                 let wait = std::time::Duration::from_millis(wait_ms.into());
-                self.take_lease(peer, applicant, session, path, inode, wait).await
+                self.take_lease(peer, applicant, session, (path, inode), place, wait).await
             }
             Request::TendLeases { kept, returned } => {
                 self.tend_leases(peer, kept, returned).await.map(Response::Standings)

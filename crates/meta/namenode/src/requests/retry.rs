@@ -166,7 +166,8 @@ impl Coordinator {
             if waited.to_be_long && self.stage(draft, open, transaction) {
                 return Some(Wait::Staging);
             }
-            if let Some(claim) = self.file_leases.claim_for(transaction.files_edited_in(draft), open.session.holder()) {
+            let mount = transaction.is_a_mounts().then(|| open.session.holder());
+            if let Some(claim) = self.file_leases.claim_for(transaction.files_edited_in(draft), mount) {
                 return Some(Wait::Lease(claim));
             }
         }
@@ -222,7 +223,7 @@ impl Coordinator {
         let (user, turn_max) = (holder.user.clone(), self.config.turn_max);
         let Some(queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
         // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
-        let claim = self.file_leases.claim(losses.files.iter().copied(), client);
+        let claim = self.file_leases.claim(losses.files.iter().copied(), Some(client), None);
         self.unless_deposed(claim.files_are_free()).await?;
         let Ok(head_of_queue) = self.host.timeout(turn_max, queue.lock_owned()).await else { return Ok(None) };
         let Some(gate) = self.turns.reserve(holder.id, user, losses) else { return Ok(None) };

@@ -39,6 +39,7 @@ impl Coordinator {
         permit: &mut Option<Permit>,
     ) -> StepsRun {
         let _present = self.pin_present(&mut transaction);
+        transaction.note_time(self.host.wall_clock().as_nanos() as i64);
         let results = run_briefly(&mut transaction, &steps, read_only);
         if results.len() == steps.len() {
             return StepsRun { transaction, results, was_brief: true };

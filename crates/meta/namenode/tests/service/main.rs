@@ -434,6 +434,7 @@ impl Session {
                 inode,
                 warrant: self.warrant.clone(),
                 wait_ms: u32::MAX,
+                place: None,
             })
             .await?
         {
@@ -483,7 +484,7 @@ async fn one_who_loses_the_right_to_write_while_he_waits_gets_no_lease() {
 }
 
 #[tokio::test]
-async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again() {
+async fn a_lease_holds_back_all_commits_but_its_mounts_and_never_stands_again() {
     let namenodes = Namenodes::start(|_| ());
     let (ada, other) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "ada").await);
     let Ok(Response::Session { id, .. }) =
@@ -497,7 +498,8 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
     assert_eq!(later.take_lease(inode).await, Ok(lease));
     let holder = async {
         while ada.standing(lease).await != Standing::Recalled {}
-        later.truncate(1).await.unwrap();
+        let is_open = Op::ExpectOpen { path: path("/f"), inode, version: None };
+        later.begin(1, vec![is_open, Op::Truncate { path: path("/f"), size: 1 }], true).await.unwrap();
         assert!(matches!(ada.ask(Request::Outcome { txn: other.txn(2) }).await, Ok(Response::Outcome(Outcome::Open))));
         ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
         let next = ada.take_lease(inode).await.unwrap();
@@ -509,6 +511,48 @@ async fn a_lease_holds_back_all_commits_but_its_clients_and_never_stands_again()
     truncated.unwrap();
     ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
     assert_eq!([ada.standing(lease).await, ada.standing(next).await], [Standing::Ended, Standing::Held]);
+}
+
+/// A batch script's commands share a client with its mount.
+#[tokio::test]
+async fn a_lease_holds_back_its_own_clients_commands() {
+    let namenodes = Namenodes::start(|_| ());
+    let ada = namenodes.session(Role::User, "ada").await;
+    let lease = ada.take_lease(ada.make_file(0o644).await).await.unwrap();
+    let returned = async {
+        while ada.standing(lease).await != Standing::Recalled {}
+        ada.ask(Request::TendLeases { kept: vec![], returned: vec![lease] }).await.unwrap();
+    };
+    let mut truncated = std::pin::pin!(ada.truncate(1));
+    tokio::select! {
+        biased;
+        () = returned => truncated.await.map(drop).unwrap(),
+        _ = &mut truncated => assert_eq!(ada.standing(lease).await, Standing::Ended),
+    }
+}
+
+#[tokio::test]
+async fn a_waiter_that_asks_again_keeps_its_place() {
+    let namenodes = Namenodes::start(|_| ());
+    let session = || namenodes.session(Role::User, "ada");
+    let (holder, first, second) = (session().await, session().await, session().await);
+    let inode = holder.make_file(0o644).await;
+    let lease = holder.take_lease(inode).await.unwrap();
+    let ask = async |asker: &Session, wait_ms, place| {
+        let request = Request::TakeLease { session: asker.id, path: path("/f"), inode, warrant: None, wait_ms, place };
+        asker.ask(request).await.unwrap()
+    };
+    let Response::Occupied(told) = ask(&first, 0, None).await else { panic!("it has the lease") };
+    assert_eq!(told.since, Some(lease.since));
+    holder.standing(lease).await;
+    let overtaken = async {
+        while holder.standing(lease).await != Standing::Recalled {}
+        let returned = holder.ask(Request::TendLeases { kept: vec![], returned: vec![lease] });
+        let Response::Occupied(again) = ask(&first, 0, Some(told.place)).await else { panic!("it has the lease") };
+        assert_eq!(again.place, told.place);
+        returned.await.unwrap();
+    };
+    tokio::join!(ask(&second, u32::MAX, None), overtaken);
 }
 
 /// Workers' sessions last longer, so these are alive throughout.
@@ -530,7 +574,8 @@ async fn only_so_many_of_a_users_requests_wait_for_leases() {
     let (ada, eve) = (namenodes.session(Role::User, "ada").await, namenodes.session(Role::User, "eve").await);
     let inode = ada.make_file(0o666).await;
     let lease = ada.take_lease(inode).await.unwrap();
-    let request = Request::TakeLease { session: eve.id, path: path("/f"), inode, warrant: None, wait_ms: u32::MAX };
+    let request =
+        Request::TakeLease { session: eve.id, path: path("/f"), inode, warrant: None, wait_ms: u32::MAX, place: None };
     let ask = || eve.link.call_each(&request, Duration::from_secs(600));
     let mut requests = FuturesUnordered::from_iter((0..1025).map(|_| ask()));
     // On a busy machine some are turned away for overload.

@@ -100,5 +100,6 @@ pub(super) struct OpenFiles {
     pub key: Option<Key>,
     /// The file that the running step edits for its mount.
     pub own: Option<InodeId>,
+    pub is_a_mounts: bool,
     pub to_lease: Option<InodeId>,
 }

@@ -88,14 +88,21 @@ impl Transaction {
         if self.made(id) { InodeActivity::default() } else { self.view().activity(id) }
     }
 
+    /// Call this for each request, so that a `make` within the transaction sees its changes in their order.
+    pub fn note_time(&mut self, now_ns: i64) {
+        self.writes.request_ns = now_ns;
+    }
+
     pub(super) fn mtime_ns(&self, id: InodeId, inode: &Inode, activity: &InodeActivity) -> i64 {
         let touch = self.writes.touches.get(&id);
-        let own_mtime_ns = touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(self.now_ns)));
+        let own_mtime_ns =
+            touch.and_then(|touch| touch.mtime_ns.or(touch.changed.then_some(touch.changed_ns.max(self.now_ns))));
         own_mtime_ns.or(activity.mtime_ns).unwrap_or(inode.created_ns)
     }
 
     pub(super) fn ctime_ns(&self, id: InodeId, created_ns: i64, activity: &InodeActivity) -> i64 {
-        let own_ctime_ns = self.writes.touches.get(&id).map(|touch| touch.ctime_ns.unwrap_or(self.now_ns));
+        let own_ctime_ns =
+            self.writes.touches.get(&id).map(|touch| touch.ctime_ns.unwrap_or(touch.changed_ns.max(self.now_ns)));
         own_ctime_ns.or(activity.ctime_ns()).unwrap_or(created_ns)
     }
 

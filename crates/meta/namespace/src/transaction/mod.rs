@@ -20,7 +20,6 @@ mod facts;
 mod files;
 mod finding;
 mod folder_quotas;
-mod glimpses;
 mod held;
 mod holds;
 mod inspect;

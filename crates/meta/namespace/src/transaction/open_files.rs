@@ -29,6 +29,11 @@ impl Transaction {
         self.open_files.to_lease.filter(|&file| self.writes.touches.contains_key(&file) && !self.discarded(file))
     }
 
+    /// Whether it commits what was written to a mount's open file. Only then do its client's leases let it pass.
+    pub fn is_a_mounts(&self) -> bool {
+        self.open_files.is_a_mounts
+    }
+
     pub(super) fn open_handle(&mut self, path: &FsPath, access: OpenAccess, leases: bool) -> Result<FsPath> {
         let key = self.open_files.key.clone().filter(|_| !self.rechecks_rights);
         let key = key.ok_or_else(|| Error::invalid(format!("{path} cannot be opened here")))?;
@@ -76,7 +81,7 @@ impl Transaction {
     pub(super) fn expect_open(&mut self, path: &FsPath, inode: InodeId, version: Option<FileVersion>) -> Result<()> {
         self.expect(path, inode)?;
         self.expect_version(path, inode, version)?;
-        self.open_files.own = Some(inode);
+        (self.open_files.own, self.open_files.is_a_mounts) = (Some(inode), true);
         Ok(())
     }
 

@@ -13,7 +13,6 @@ use pactfs_types::{InodeId, Position, Read};
 use rustc_hash::FxHashMap;
 
 use super::facts::Fact;
-use super::glimpses::{Glimpses, Outcome};
 use super::merge::Merge;
 use crate::rows::eras::Shape;
 use crate::rows::extents::FileExtent;
@@ -81,7 +80,6 @@ pub(super) struct ReadSet {
     pub is_looking: bool,
     /// Whether the running step makes a name that a kernel has just had to look up.
     pub follows_lookup: bool,
-    pub glimpses: Glimpses,
     /// The names that the running step has read without looking.
     passed: Vec<Key>,
     /// The folders that it has made and listed. There is nothing to validate, but what others add there makes a job stale.
@@ -184,13 +182,6 @@ impl ReadSet {
         } else if self.rows.is_empty() {
             self.rows.reserve(USUAL_ROWS);
         }
-        if is_size_key(&key) {
-            match self.glimpses.note(&key, self.rows.contains_key(&key)) {
-                Outcome::Read => {}
-                Outcome::LeftAlone => return,
-                Outcome::Withdrawn => return drop(self.rows.remove(&key)),
-            }
-        }
         let purpose = if self.is_looking { Purpose::Looking } else { Purpose::Writing };
         if !self.is_looking && key.is_in(Table::Entry) {
             self.passed.push(key.clone());
@@ -221,7 +212,6 @@ impl ReadSet {
 
     /// A write that fails tells its caller what is, or is not, at its path.
     pub fn end_step(&mut self, has_failed: bool) {
-        self.glimpses.size_use = None;
         for key in self.passed.drain(..).filter(|_| has_failed) {
             self.rows.entry(key).and_modify(|read| (read.purpose, read.misses) = (Purpose::Looking, Misses::More));
         }

@@ -156,10 +156,6 @@ impl Transaction {
                 self.umask = umask & 0o777;
                 return Ok(Answer::Done);
             }
-            Op::UseSizes(size_use) => {
-                self.reads.glimpses.size_use = Some(*size_use);
-                return Ok(Answer::Done);
-            }
             Op::ExpectVersion { path, inode, version } => {
                 return self.expect_file(path, *inode, *version).map(|()| Answer::Done);
             }

@@ -213,7 +213,7 @@ impl Trace {
                 Access::new(Action::Inspect)
             }
             Op::UseSnapshotIsolation | Op::ListClashes | Op::ListChanges { .. } => Access::new(Action::Inspect),
-            Op::Confine { .. } | Op::Umask(_) | Op::UseSizes(_) => Access::new(Action::Inspect),
+            Op::Confine { .. } | Op::Umask(_) => Access::new(Action::Inspect),
             Op::Mkdir { path, .. } | Op::ImplyFolders { path } | Op::KeepRemoved { folder: path } => {
                 on(Action::Mkdir, path)
             }

@@ -80,14 +80,9 @@ impl Transaction {
             return false;
         }
         let (decided, merge) = (decided_rows.store.applied(), self.plan_merge(decided_rows));
-        let mut has_stale_glimpse = false;
-        let is_stale = self.reads.stale(decided_rows, &self.snapshot, &merge, self.checked).any(|stale| {
-            let is_glimpse = matches!(&stale.what, Contested::Row(key) if self.reads.glimpses.has(key));
-            has_stale_glimpse |= is_glimpse;
-            !is_glimpse
-        });
-        // A name that merges has changed, and a later step may rule the merge out. A glimpse may be withdrawn, or not.
-        if !is_stale && !has_stale_glimpse && merge.is_empty() {
+        let is_stale = self.reads.stale(decided_rows, &self.snapshot, &merge, self.checked).next().is_some();
+        // A name that merges has changed, and a later step may rule the merge out.
+        if !is_stale && merge.is_empty() {
             self.checked = self.reads.checked_at(decided);
         }
         is_stale

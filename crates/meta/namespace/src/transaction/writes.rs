@@ -40,6 +40,8 @@ pub(crate) struct Touch {
     pub had_no_other_link: bool,
     /// Whether its names or bytes changed.
     pub changed: bool,
+    /// When they last did, which the transaction itself is shown. Others get the time of the commit.
+    pub changed_ns: i64,
     /// A time that was set outright, after any such change.
     pub mtime_ns: Option<i64>,
     /// Likewise. Without it, any touch sets the ctime to the time of the commit.
@@ -82,6 +84,8 @@ pub(crate) struct WriteSet {
     pub contents: BTreeMap<InodeId, FileEdits>,
     /// Has every inode in `contents`, and every one that the transaction made.
     pub touches: BTreeMap<InodeId, Touch>,
+    /// When the running request came.
+    pub request_ns: i64,
     /// Folders whose summaries may have to narrow, with who could empty each before its permissions were changed.
     pub regraded: BTreeMap<InodeId, Option<Removers>>,
     /// What might have to be [kept](super::keeping).
@@ -126,6 +130,7 @@ impl WriteSet {
             rows: Overlay::new(Position::NEWEST),
             contents: BTreeMap::new(),
             touches: BTreeMap::new(),
+            request_ns: 0,
             regraded: BTreeMap::new(),
             removed: Vec::new(),
             removed_bytes: 0,
@@ -201,6 +206,7 @@ impl WriteSet {
             expects_no_links: false,
             had_no_other_link: false,
             changed: false,
+            changed_ns: 0,
             mtime_ns: None,
             ctime_ns: None,
             atime_ns: None,
@@ -213,8 +219,8 @@ impl WriteSet {
 
     /// Notes that a folder's names or a file's bytes have changed.
     pub(super) fn changed(&mut self, inode: InodeId, kind: Kind) {
-        let touch = self.touch(DirEntry { inode, kind });
-        (touch.changed, touch.mtime_ns, touch.ctime_ns) = (true, None, None);
+        let (now_ns, touch) = (self.request_ns, self.touch(DirEntry { inode, kind }));
+        (touch.changed, touch.changed_ns, touch.mtime_ns, touch.ctime_ns) = (true, now_ns, None, None);
     }
 
     pub(super) fn regrade(&mut self, folder: InodeId, before: Option<Removers>) {

@@ -141,29 +141,3 @@ fn each_of_a_transactions_own_writes_gives_a_new_version() {
         }
     }
 }
-
-#[test]
-fn a_size_is_validated_unless_all_who_read_it_only_glimpsed_it_and_withdrew() {
-    let step = |word: &str| match word.split_once(' ') {
-        Some((verb, rest)) if verb != "size" => format!("a {verb} {}\n", rest.replace(" /", "; size /")),
-        _ => format!("a {word}\n"),
-    };
-    for (steps, outcome) in [
-        ("glimpse 1 /f,withdraw 1 /f", ""),
-        ("withdraw 1 /f", ""),
-        ("glimpse 1 /f,glimpse 2 /f,withdraw 1 /f,withdraw 2 /f", ""),
-        ("glimpse 1 /f,withdraw 1 /f,glimpse 1 /f,withdraw 1 /f", ""),
-        ("glimpse 1 /f", " => conflict"),
-        ("glimpse 1 /f,withdraw 2 /f", " => conflict"),
-        ("glimpse 1 /f,withdraw 1 /g", " => conflict"),
-        ("glimpse 1 /f,glimpse 1 /f,withdraw 1 /f", " => conflict"),
-        ("glimpse 1 /f,glimpse 1 /g,withdraw 1 /f", " => conflict"),
-        ("glimpse 1 /f,glimpse 2 /f,withdraw 1 /f,withdraw 1 /f", " => conflict"),
-        ("size /f,glimpse 1 /f,withdraw 1 /f", " => conflict"),
-        ("glimpse 1 /f,size /f,withdraw 1 /f", " => conflict"),
-        ("glimpse 1 /f,withdraw 1 /f,size /f", " => conflict"),
-    ] {
-        let steps = String::from_iter(steps.split(',').map(step));
-        check(&format!("now put /f x; put /g y\n{steps}a append /f a\nnow append /f b\na commit{outcome}"));
-    }
-}

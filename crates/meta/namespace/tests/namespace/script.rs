@@ -10,7 +10,6 @@ use pactfs_namespace::{Snapshot, Transaction};
 use pactfs_types::acl::{Acl, AclChange, Named};
 use pactfs_types::coding::Coding;
 use pactfs_types::op::{AttributeChange, Detail, Fields, IfExists, Kind, Op, Removal, Rights, WriteAt, XattrChange};
-use pactfs_types::open_files::SizeUse;
 use pactfs_types::quota::{Limit, QuotaSubject};
 use pactfs_types::{Format, FsPath, Position};
 
@@ -158,8 +157,6 @@ pub fn parse(text: &str) -> Vec<Action> {
         "stat" | "lstat" => Op::Stat { path: path(1), follow: words[0] == "stat" },
         "size" => Op::StatFields { path: path(1), follow: true, fields: Fields::Basic },
         "posix-stat" => Op::StatFields { path: path(1), follow: false, fields: Fields::Posix },
-        "glimpse" => Op::UseSizes(SizeUse::Glimpsed { thread: number(1) as u32 }),
-        "withdraw" => Op::UseSizes(SizeUse::Unused { glimpsed_by: Some(number(1) as u32) }),
         "sizes" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::Fields(Fields::Basic) },
         "atime" => set(AttributeChange { atime_ns: Some(number(2) as i64), ..unset }),
         "ls" => Op::List { path: path(1), after: None, limit: u32::MAX, detail: Detail::Names },

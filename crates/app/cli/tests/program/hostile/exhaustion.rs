@@ -155,6 +155,7 @@ async fn requests_that_wait_count_for_what_they_take() {
         inode: stat.inode,
         warrant: None,
         wait_ms: u32::MAX,
+        place: None,
     })
     .await
     .unwrap();

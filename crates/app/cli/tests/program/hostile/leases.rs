@@ -18,8 +18,15 @@ async fn a_lease_is_not_given_to_one_who_lost_her_right_while_she_waited() {
     let Ok([Answer::Stat(stat)]) = results[0].as_deref() else { panic!("{results:?}") };
     let take = async || {
         let session = eve.open_session().await;
-        eve.ask(Request::TakeLease { session, path: path("/f"), inode: stat.inode, warrant: None, wait_ms: u32::MAX })
-            .await
+        eve.ask(Request::TakeLease {
+            session,
+            path: path("/f"),
+            inode: stat.inode,
+            warrant: None,
+            wait_ms: u32::MAX,
+            place: None,
+        })
+        .await
     };
     let Ok(Response::Leased(first)) = take().await else { panic!("no lease") };
     let closing = async {

@@ -27,19 +27,17 @@ fn they_read_the_log_as_it_is_saved_though_both_mounts_append() {
 }
 
 #[test]
-fn they_keep_their_version_if_another_client_overwrites_it_and_take_their_own_mounts_overwrite() {
+fn they_keep_their_version_if_another_client_overwrites_it_until_their_own_mount_appends() {
     let program = r#"
         reader, log = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY | os.O_APPEND)
-        sh("printf X | pactfs write --offset 0 /f")
-        os.write(log, b"1"), os.fsync(log)
-        print(os.pread(reader, 9, 0))
-        sh("printf Y 1<> here/f")
+        sh("printf X | pactfs write --offset 0 /f; printf 1 >> here/f")
+        print(os.fstat(log).st_size, os.pread(reader, 9, 0))
         os.write(log, b"2")
-        print(os.pread(reader, 9, 0))
-        os.ftruncate(log, 0), os.write(log, b"3")
-        print(os.pread(reader, 9, 0))"#;
+        print(attempt(os.pread, reader, 9, 0), attempt(os.pread, reader, 1, 1))
+        os.close(log), sh("printf Y 1<> here/f")
+        print(attempt(os.pread, reader, 9, 0), open("here/f").read())"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "b'0'\nb'Y12'\nb'3'\n");
+    assert_eq!(said, "1 b'0'\nESTALE ESTALE\nESTALE Y12\n");
 }
 
 #[test]

@@ -147,33 +147,27 @@ fn files_that_are_written_side_by_side_get_one_block_each_and_can_be_read_meanwh
 }
 
 #[test]
-fn appends_conflict_only_if_the_program_has_read_the_file_or_asked_its_size() {
+fn an_append_has_a_position_and_so_conflicts_with_another_clients() {
     let Some(cluster) = cluster(&["python3"]) else { return };
     let open = "import os; log = os.open('log', os.O_WRONLY | os.O_APPEND)";
-    for (work, conflicts) in [
-        ("echo 1 >> log", false),
-        ("echo -n 1 >> log; /bin/echo >> log", false),
-        ("exec 3>> log; echo -n 1 >> log; echo >&3", false),
-        (&format!("python3 -Ic \"{open}; os.write(log, b'1'); assert os.lseek(log, 0, 1) == 3\""), true),
-        (
-            "python3 -Ic 'import os; os.write(3, b\"1\"); os.lseek(3, 0, 1)' 3>> log 2>&1 | grep 'Illegal seek'; echo >> log",
-            false,
-        ),
-        ("test -s log; echo 1 >> log", true),
-        ("{ test -s /dev/stdout || echo header; echo 1; } >> log", true),
-        ("python3 -Ic 'import os; print(os.fstat(1).st_size)' >> log", true),
-        ("{ test -s log; echo 1 >> /dev/stdout; } >> log", true),
-        ("echo 1 >> log; cat log > /dev/null", true),
-        ("exec 3>> log; cat /proc/self/fd/3 > /dev/null; echo 1 >&3", true),
+    for work in [
+        "echo 1 >> log",
+        "exec 3>> log; echo 1 >&3; grep -q 'pos:.4' /proc/self/fdinfo/3",
+        &format!("python3 -Ic \"{open}; os.write(log, b'1'); assert os.lseek(log, 0, 1) == 3\""),
+        "python3 -Ic 'import os; os.write(3, b\"1\"); assert os.lseek(3, 0, 1) == 3' 3>> log",
+        "test -s log; echo 1 >> log",
+        "{ test -s /dev/stdout || echo header; echo 1; } >> log",
+        "python3 -Ic 'import os; print(os.fstat(1).st_size)' >> log",
+        "{ test -s log; echo 1 >> /dev/stdout; } >> log",
+        "echo 1 >> log; cat log > /dev/null",
+        "exec 3>> log; cat /proc/self/fd/3 > /dev/null; echo 1 >&3",
     ] {
         cluster.put("/log", b"0\n");
         let script = format!("cd $PACTFS_MOUNT; {work}; cd /; echo rival | PACTFS_TXN= pactfs write --append /log");
         std::fs::write(cluster.scratch().join("script"), script).unwrap();
         let ran = cluster.try_sh("pactfs run --mount -- bash -e $PWD/script");
-        assert_eq!(cluster.sh("pactfs cat /log"), if conflicts { "0\nrival\n" } else { "0\nrival\n1\n" }, "{work}");
-        if conflicts {
-            ran.failed(1, "conflict on /log");
-        }
+        assert_eq!(cluster.sh("pactfs cat /log"), "0\nrival\n", "{work}");
+        ran.failed(1, "conflict on /log");
     }
 }
 

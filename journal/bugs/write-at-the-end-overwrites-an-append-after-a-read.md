@@ -1,0 +1,13 @@
+# A write at the old end overwrote an append, after a read
+
+**Showed.** Another client's confirmed line was gone, and no call failed.
+
+**Cause.** The check was made only by a write that itself moved the node on.
+
+**Fix.** Each descriptor keeps the end that it has missed until its program asks for the size, and every write is checked against that and against the kernel's size.
+
+**Cost.** A program that means to overwrite what another client has appended, from exactly the old end, must call `fstat` or seek to the end first.
+
+**Test.** `mount::like_a_disk::a_write_at_an_old_end_is_refused_whatever_has_moved_the_file_on`, which failed before.
+
+**Found by.** An independent test of the mount.
