@@ -17,7 +17,14 @@ With only a few kinds of descriptor in each sequence it failed for four seeds of
 | **Share the node. Appends take the lease, and reads do not** | Chosen. It follows others' appends, and never their rewrites. A mount that only appends gives way at once. |
 | Let that node grow through the door, as a reader's does | Not built. An append that meets a growth cannot be placed without misleading a reader. It moves on instead, which drops its pages. |
 
-Two mounts made 900 short appends to a log that three programs kept reading on one of them. At a load of about 60 that took 22 s before, and 17 and 19 s after: single runs, and so only a sign that it is no slower.
+Two mounts made 900 short appends to a log that three programs kept reading on one of them. At a load of about 60 that took 22 s before, and 17 and 19 s after: single runs, and so only a sign that it is no slower there.
+
+Steady appenders do pay. For 20 s two mounts each had one that kept the log open and one that opened it for each line, while readers compared all that they read with the saved log. The load was 140, and the new program a test build, which the old was not.
+
+| | appends on the readers' mount | on the other | wrong reads |
+|---|---|---|---|
+| before, 2 runs | 512, 529 | 586, 820 | 0 |
+| after, 6 runs | 147 to 618 | 96 to 149 | 0 |
 
 A reader that opens beside uncommitted appends takes the lease for them. If another client's have come first, it gets a node of its own. At first the commit of those appends waited 3 s for that very reader to finish, and then marked it as misled.
 

@@ -149,6 +149,8 @@ impl Tree {
                     node.state.lock().doubt = txn.filter(|_| error.kind == ErrorKind::Unknown);
                     return Err(self.set_back(node, error.into()));
                 }
+                // Through no fault of its program's, so a script is run again.
+                ErrorKind::Denied if error.is_void_handle() => return Err(self.lose_to(node, FuseError::IO)),
                 ErrorKind::NoSpace if error.is_shortage() => return Err(self.set_back(node, error.into())),
                 // It overwrites more extents than one commit may.
                 ErrorKind::NoSpace if !error.is_over_quota() && !layer.only_appends && halve(node, layer) => {

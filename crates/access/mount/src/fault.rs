@@ -35,6 +35,7 @@ impl From<Error> for FuseError {
             ErrorKind::NotADirectory => return Self(Errno::ENOTDIR),
             ErrorKind::IsADirectory => return Self(Errno::EISDIR),
             ErrorKind::NotEmpty => return Self(Errno::ENOTEMPTY),
+            ErrorKind::Denied if error.is_void_handle() => Errno::ESTALE,
             ErrorKind::Denied => return Self(Errno::EACCES),
             ErrorKind::Invalid => Errno::EINVAL,
             ErrorKind::NoSpace if error.is_over_quota() => Errno::EDQUOT,

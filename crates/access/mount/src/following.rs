@@ -205,6 +205,8 @@ impl Tree {
                 }
             }
             Err(error) if error.kind == ErrorKind::NotFound => state.note_gone(),
+            // Later opens must not go by its handles.
+            Err(error) if error.is_void_handle() => (state.is_retired, state.is_shunned) = (true, true),
             // A user who has been revoked must not ask for the others.
             Err(error) if error.kind == ErrorKind::Denied => {
                 state.files.sort_by_key(|file| file.grip.tenant.number == grip.tenant.number);

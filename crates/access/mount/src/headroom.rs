@@ -78,6 +78,7 @@ impl Tree {
         }
         drop(headroom);
         node.state.lock().seal();
-        self.commit(node).await.inspect_err(|_| node.state.lock().is_told = true)
+        // Its writer does not count as told, since the kernel may only report a short write.
+        self.commit(node).await
     }
 }

@@ -190,7 +190,7 @@ impl Tree {
                 }
             }
             if has_changed {
-                state.note_what_writers_miss(&newest.stat);
+                state.note_what_files_miss(&newest.stat, occasion);
             }
             let (has_pages, size) = (state.pages.are_cached, newest.size());
             state.move_to(newest, self.tick());

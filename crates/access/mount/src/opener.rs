@@ -49,7 +49,7 @@ pub struct Opener {
     pub heirs: Vec<u32>,
     /// Whether a lock has been asked for that covers it.
     pub takes_locks: bool,
-    /// Whether it may have been shown its mount's appends where the file does not have them, in a version that its node has left.
+    /// Whether its node has left the version that it was reading, for one that does not continue that.
     pub is_misled: bool,
     /// Why its writes have been lost, though those of its node's other writers have not.
     pub loss: Option<FuseError>,

@@ -9,6 +9,7 @@ use fuser::FileHandle;
 use pactfs_types::op::Stat;
 
 use crate::fault::{FuseError, Result};
+use crate::live::Occasion;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
@@ -18,10 +19,14 @@ use crate::state::State;
 use crate::tree::Tree;
 
 impl State {
-    /// Call this before it moves to `newest`.
-    pub fn note_what_writers_miss(&mut self, newest: &Stat) {
+    /// Call this before it moves to `newest`. Its readers come along with a lock, and otherwise must not read on in a rewrite.
+    pub fn note_what_files_miss(&mut self, newest: &Stat, occasion: Occasion) {
         let old_end = Some(self.stat.size).filter(|&end| end < newest.size);
-        let had_old_pages = self.pages.are_cached && !self.is_continued_by(newest);
+        let is_rewritten = !self.is_continued_by(newest);
+        let had_old_pages = self.pages.are_cached && is_rewritten;
+        for reader in self.files.iter_mut().filter(|it| !it.access.write && !it.takes_locks) {
+            reader.is_misled |= is_rewritten && occasion != Occasion::Lock;
+        }
         for writer in self.files.iter_mut().filter(|it| it.keeps_node_live()) {
             writer.missed_end = writer.missed_end.or(old_end);
             writer.has_missed_a_change |= had_old_pages && writer.access.read;

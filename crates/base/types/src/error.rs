@@ -24,6 +24,7 @@ const NAMENODES_FULL_FOR_REMOVAL: &str = "the namenodes' disks are too full for 
                                           snapshot, job or open transaction still sees these files, so removing them \
                                           would take room: delete or end that first";
 const DATANODES_FULL: &str = "fewer than 2 datanodes have room; remove files or add datanodes (see `pactfs df`)";
+const VOID_HANDLE: &str = "or the cluster has had new secrets since; open the file again";
 const REVOKED: &str = "has been revoked; an administrator must issue a new one";
 const UNCOUNTED: &str = "a folder's quota cannot be checked until a large tree has been counted; try again shortly";
 const TOO_LARGE: &str = "MiB of metadata, as about 60,000 small files do";
@@ -36,6 +37,15 @@ impl Error {
 
     pub fn is_revocation(&self) -> bool {
         self.kind == ErrorKind::Denied && self.message.ends_with(REVOKED)
+    }
+
+    /// For a handle or a pin whose signature does not hold.
+    pub fn void_handle(what: impl std::fmt::Display) -> Self {
+        Self::denied(format!("that is no {what}, {VOID_HANDLE}"))
+    }
+
+    pub fn is_void_handle(&self) -> bool {
+        self.kind == ErrorKind::Denied && self.message.ends_with(VOID_HANDLE)
     }
 
     /// For `what` the older program could not read, if it took over again.

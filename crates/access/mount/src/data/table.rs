@@ -40,6 +40,8 @@ enum NodeIdentity {
         owner: u32,
         mode: u16,
         mtime_ns: i64,
+        ctime_ns: i64,
+        links: u32,
         version: Option<String>,
         name: Option<FsPath>,
     },
@@ -113,7 +115,8 @@ impl ViewNodes {
                 let version = view.owns_all.then(|| stat.version());
                 // An overlay copies each name of a file apart, and must not take them for one.
                 let name = (view.owns_all && stat.links != 1).then(|| path.clone());
-                NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns: stat.mtime_ns, version, name }
+                let Stat { mtime_ns, ctime_ns, links, .. } = stat;
+                NodeIdentity::Shared { content, owner: uid, mode: perm, mtime_ns, ctime_ns, links, version, name }
             }
             None => NodeIdentity::Own { top: view.top.clone(), path: path.clone() },
         };

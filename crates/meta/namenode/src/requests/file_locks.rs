@@ -27,7 +27,7 @@ impl Coordinator {
             return Err(ended(request.session).into());
         };
         let Some((handle, _)) = Handle::verify(&request.handle, &self.config.key, &session.user.name) else {
-            return Err(Error::denied("only a file that is open can be locked").into());
+            return Err(Error::void_handle(format_args!("handle of {}'s", session.user.name)).into());
         };
         if request.locks.len() > LOCKS_MAX {
             return Err(Error::no_space(format!("a client may lock at most {LOCKS_MAX} ranges of one file")).into());

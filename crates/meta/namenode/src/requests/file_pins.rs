@@ -198,7 +198,7 @@ impl Coordinator {
 
     fn verify_pin(&self, session: &Session, pin: &Signed<PinClaim>) -> Result<PinClaim, Error> {
         let pin = self.config.key.verify(pin).filter(|pin| pin.session == session.id);
-        pin.copied().ok_or_else(|| Error::denied(format!("that is no pin of session {}", session.id)))
+        pin.copied().ok_or_else(|| Error::void_handle(format_args!("pin of session {}", session.id)))
     }
 }
 

@@ -62,7 +62,7 @@ impl Transaction {
 
     /// No name vouches for the file. So its activity is read instead, which every edit and its removal change.
     pub(super) fn follow_handle(&mut self, path: &FsPath) -> Result<DirEntry> {
-        let refusal = || Error::denied(format!("that is no handle of {}'s", self.user.name));
+        let refusal = || Error::void_handle(format_args!("handle of {}'s", self.user.name));
         let (Handle { inode, .. }, opened_as) = self.verify(path).ok_or_else(refusal)?;
         self.reads.about(opened_as);
         self.trace.note_detour(path, opened_as.split('/').filter(|name| !name.is_empty()));

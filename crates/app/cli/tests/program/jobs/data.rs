@@ -204,3 +204,17 @@ fn the_text_of_a_link_in_data_means_the_same_everywhere() {
     let map = "map = { data = true, command = 'readlink $PACTFS_DATA/link; cat $PACTFS_DATA/link' }";
     assert_eq!(rig.run("job", "/in", map), "/pactfs/in\nx\n");
 }
+
+#[test]
+fn data_shows_each_job_the_count_of_links_of_its_own_snapshot() {
+    if !can_mount() {
+        return;
+    }
+    let rig = Rig::new(1, 1);
+    rig.put("/in", "x\n");
+    rig.sh("echo reads | pactfs put - /sample; pactfs ln /sample /backup");
+    let count = stage("stat -c %h $PACTFS_DATA/sample");
+    assert_eq!(rig.run("first", "/in", &count), "2\n");
+    rig.sh("pactfs rm /backup");
+    assert_eq!(rig.run("second", "/in", &count), "1\n");
+}

@@ -215,3 +215,31 @@ fn a_stat_by_path_shows_one_commit() {
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "0 set()\n");
 }
+
+#[test]
+fn a_reader_does_not_read_on_in_another_clients_rewrite_to_which_a_writer_has_moved() {
+    let program = r#"
+        put = lambda byte: subprocess.run(["pactfs", "put", "-", "/f"], input=byte * (2 << 20), check=True)
+        put(b"A")
+        reader, writer = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_RDWR)
+        print(os.read(reader, 1)), put(b"B")
+        print(os.read(writer, 1), attempt(os.pread, reader, 1, 1 << 20), open("here/f").read(1))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'A'\nb'B' ESTALE B\n");
+}
+
+#[test]
+fn a_file_that_was_open_before_the_cluster_got_new_secrets_can_be_opened_again() {
+    let Some(cluster) = cluster(&["python3"]) else { return };
+    cluster.put("/f", &vec![b'x'; 5 << 20]);
+    let _mounted = Mounted::new(&cluster, "here");
+    let program = r#"
+        old = os.open("here/f", os.O_RDONLY)
+        down, up = (f"pactfs cluster {verb} --dir cluster" for verb in ("down", "up"))
+        subprocess.run(f"{down}; pactfs node rewrite --dir cluster --new-secrets; {up}", shell=True, check=True, stdout=2)
+        print(len(open("here/f").read()), attempt(os.pread, old, 1, 3 << 20) in (b"x", "ESTALE"))
+        with open("here/f", "a") as file:
+            file.write("!")
+        print(os.path.getsize("here/f"))"#;
+    assert_eq!(cluster.sh(&python(&cluster, program)), "5242880 True\n5242881\n");
+}
