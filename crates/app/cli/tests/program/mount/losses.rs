@@ -36,7 +36,7 @@ fn only_emptying_a_file_that_has_lost_writes_lets_it_be_put_in_place() {
     let program = r#"
         sh("mkdir -p here/d here/e; pactfs quota set --user admin --bytes 1MiB")
         for lost, mode, moved in ("a", "a", "a"), ("d/b", "r", "d"), ("c", "r", "e"), ("g", "w", "g"):
-            os.write(file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            attempt(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file) == "EDQUOT"
             with open(f"here/{lost}", mode) as file:
                 mode == "r" or file.write("end")
@@ -132,13 +132,13 @@ fn a_reader_keeps_its_version_unless_it_shares_that_with_a_writer() {
     let program = r#"
         def mapped():
             return mmap.mmap(os.open("there/f", os.O_RDONLY), 1, prot=mmap.PROT_READ)
-        idle, sharing = os.open("there/f", os.O_RDWR), mapped()
+        idle, sharing = os.open("there/f", os.O_RDWR), os.open("there/f", os.O_RDONLY)
         open("here/f", "r+b", 0).write(b"1")
         apart = mapped()
         open("here/f", "r+b", 0).write(b"2")
-        print(sharing[:], apart[:])"#;
+        os.fstat(idle), print(attempt(os.pread, sharing, 1, 0), os.pread(idle, 1, 0), apart[:])"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
-    assert_eq!(said, "b'2' b'1'\n");
+    assert_eq!(said, "ESTALE b'2' b'1'\n");
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy() {
         import shutil
         sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
         for lost, moved, target, closes in ("a", "a", "f", True), ("b", "b", "f", False), ("d/c", "d", "e", True):
-            os.write(file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            attempt(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file if closes else os.dup(file)) == "EDQUOT"
             with open(f"here/{lost}") as reader:
                 print(attempt(os.fsync, reader), end=" ")
@@ -183,7 +183,7 @@ fn a_file_that_has_lost_writes_can_be_read_and_synced_once_another_client_has_re
     let program = r#"
         sh("pactfs quota set --user admin --bytes 1MiB")
         for name in "moved", "synced":
-            os.write(file := os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            attempt(os.write, file := os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file) == "EDQUOT"
         print(attempt(os.rename, "here/moved", "here/f"))
         sh("printf good > there/moved; printf good > there/synced")
@@ -199,7 +199,7 @@ fn nor_is_it_put_in_place_by_a_copy_after_another_client_has_written_to_it() {
         sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
         for lost, moved, target, write in ("a", "a", "f", ">>"), ("b", "b", "f", "1<>"), ("d/c", "d", "e", ">>"):
             sh(f"printf start > here/{lost}")
-            os.pwrite(file := os.open(f"here/{lost}", os.O_WRONLY), bytes(2 << 20), 5)
+            attempt(os.pwrite, file := os.open(f"here/{lost}", os.O_WRONLY), bytes(2 << 20), 5)
             assert attempt(os.close, file) == "EDQUOT"
             sh(f"printf end {write} there/{lost}")
             try:
@@ -260,7 +260,7 @@ fn anothers_failed_close_costs_a_mapping_nothing() {
 fn a_log_that_has_lost_an_append_can_be_synced_after_the_next() {
     let program = r#"
         sh("pactfs quota set --user admin --bytes 1MiB")
-        os.write(file := os.open("here/f", os.O_WRONLY | os.O_APPEND), bytes(2 << 20))
+        attempt(os.write, file := os.open("here/f", os.O_WRONLY | os.O_APPEND), bytes(2 << 20))
         print(attempt(os.close, file))
         sh("printf 1 >> here/f")
         print(attempt(os.fsync, open("here/f")))"#;
