@@ -414,7 +414,13 @@ mod tests {
     #[test]
     fn a_layer_and_its_halves_show_what_the_same_edits_leave_in_a_vector() {
         let (mut random, buffers) = (SmallRng::seed_from_u64(1), Buffers::default());
-        let tenant = Arc::new(Tenant { number: 0, files: Files::join("unused"), client: None, shares_pieces: false });
+        let tenant = Arc::new(Tenant {
+            number: 0,
+            files: Files::join("unused"),
+            client: None,
+            shares_pieces: false,
+            headroom: None,
+        });
         for _ in 0..2000 {
             let beneath = vec![255; random.random_range(0..60)];
             let author = Grip { tenant: tenant.clone(), path: FsPath::root() };

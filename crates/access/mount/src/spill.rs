@@ -137,7 +137,13 @@ mod tests {
     #[tokio::test]
     async fn writes_that_the_disk_has_lost_are_never_read_as_zeros() {
         let mut spill = Spill::in_file(File::options().read(true).write(true).open("/dev/zero").unwrap());
-        let tenant = Arc::new(Tenant { number: 0, files: Files::join("unused"), client: None, shares_pieces: false });
+        let tenant = Arc::new(Tenant {
+            number: 0,
+            files: Files::join("unused"),
+            client: None,
+            shares_pieces: false,
+            headroom: None,
+        });
         let mut layer = Layer::new(0, Grip { tenant, path: FsPath::root() }, 0, &Buffers::default());
         layer.write(0, "data".into());
         layer.close_tail();
