@@ -112,8 +112,17 @@ async fn what_a_users_tasks_print_cannot_use_up_the_reserve() {
     }
 
     std::fs::write(&go, "").unwrap();
-    // The limit is only against a hang: 7,200 attempts take over a minute beside the rest of the suite.
-    let waited = cluster.try_sh("timeout 900 pactfs --cluster eve.toml job wait loud");
+    // How long 7,200 attempts take depends on the machine's load. But they must never stall.
+    let status = || serde_json::from_slice(&cluster.try_sh("pactfs job status --json --user eve loud").stdout).unwrap();
+    let (mut seen, mut moved_at): (serde_json::Value, _) = (status(), Instant::now());
+    while seen["state"] == "running" {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let before = std::mem::replace(&mut seen, status());
+        moved_at = if seen["attempts"] == before["attempts"] { moved_at } else { Instant::now() };
+        assert!(moved_at.elapsed() < Duration::from_secs(60), "no attempt has begun for a minute: {seen}");
+    }
+    assert!(seen["state"] == "failed" && seen["attempts"].as_u64() >= Some(8 * 900), "{seen}");
+    let waited = cluster.try_sh("timeout 60 pactfs --cluster eve.toml job wait loud");
     assert!(waited.stderr.contains("8 of 8 map tasks failed"), "{:?}: {:.300}", waited.code, waited.stderr);
     let free_mib = cluster.sh("df --output=avail -m cluster/nn{1,2,3} | tail -3 | sort -n | tail -2 | head -1");
     assert!(free_mib.trim().parse::<u32>().unwrap() >= 4, "{free_mib} MiB are left");
