@@ -46,3 +46,8 @@ They must outlive a copy and a backup, which keep size and time, and not an edit
 | The gateway believes them only if no later transaction has written the file | A copy of the edited file would revive them, and a restore takes several transactions. |
 | Each edit removes them | It would have to read the row, and two appenders would conflict. |
 | **The commit removes them, if they name the bytes that it changes** | Chosen. It reads the newest row, so nothing conflicts. Headers that were set ahead of their bytes do not name the old ones, and stay. |
+
+## Ceph's s3-tests
+
+We ran `test_s3.py` at `5b39871` on the gateway before and after these changes: 223 passed, and then 220. No other outcome changed, and [the benchmarks](../docs/benchmarks.md#cephs-s3-tests) give a reason for each failure.
+The three that now fail expect 204 for a conditional deletion of a key that is gone. [Amazon's guide](https://docs.aws.amazon.com/AmazonS3/latest/userguide/conditional-deletes.html) has the loser of that race fail, as ours now does, though with 404 where we promise 412.
