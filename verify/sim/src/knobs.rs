@@ -72,6 +72,8 @@ impl Knobs {
         };
         let namenode = namenode_config(&roster, dice);
         let trouble_ms = dice.within(4000..=16_000);
+        let scattered_writes_max = [1, 3, namenode.scattered_writes_max][trouble_ms as usize % 3];
+        let namenode = pactfs_namenode::Config { scattered_writes_max, ..namenode };
         Self {
             datanodes: datanode_configs(&roster, &namenode.key, dice),
             clients: names("client", dice.pick(&[1, 2, 3])).collect(),

@@ -6,6 +6,7 @@
 mod clones;
 mod crowds;
 pub(crate) mod failovers;
+mod folding;
 mod full_disks;
 pub(crate) mod jobs;
 pub(crate) mod latecomers;
@@ -25,6 +26,7 @@ mod slow_datanodes;
 mod stream_sweep;
 mod tokens;
 mod troubled_night;
+mod waits;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

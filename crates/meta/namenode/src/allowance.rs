@@ -24,9 +24,6 @@ const RESERVE_ROWS_MAX: usize = 20_000;
 const SLOW_ROW_GAP: Duration = Duration::from_secs(1);
 const SLOW_ROWS_MAX: usize = 10_000;
 
-/// Another user waits some milliseconds for so many in patches, and up to 0.2 s if they become extents.
-pub(crate) const SCATTERED_WRITES_MAX: usize = 32_768;
-
 /// Each request that leaves the queue for a file's lease wakes all the others.
 const LEASE_REQUESTS_MAX: usize = 1024;
 
@@ -34,8 +31,8 @@ const LEASE_REQUESTS_MAX: usize = 1024;
 pub(crate) struct Allowances(Mutex<FxHashMap<String, Allowance>>);
 
 impl Allowances {
-    pub fn with<T>(&self, user: &str, listed_max: usize, act: impl FnOnce(&mut Allowance) -> T) -> T {
-        act(self.0.lock().entry(user.to_owned()).or_insert_with(|| Allowance::new(listed_max)))
+    pub fn with<T>(&self, user: &str, new: impl FnOnce() -> Allowance, act: impl FnOnce(&mut Allowance) -> T) -> T {
+        act(self.0.lock().entry(user.to_owned()).or_insert_with(new))
     }
 }
 
@@ -57,11 +54,11 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    fn new(listed_max: usize) -> Self {
+    pub fn new(listed_max: usize, scattered_writes_max: usize) -> Self {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
-            scattered_writes: Arc::new(Semaphore::new(SCATTERED_WRITES_MAX)),
+            scattered_writes: Arc::new(Semaphore::new(scattered_writes_max)),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             lock_waits: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             rows: 0,
@@ -108,7 +105,7 @@ mod tests {
 
     #[test]
     fn a_user_who_has_had_his_share_is_slowed_down_but_can_still_remove() {
-        let (mut allowance, start) = (Allowance { rows: RESERVE_ROWS_MAX, ..Allowance::new(1) }, Instant::default());
+        let (mut allowance, start) = (Allowance { rows: RESERVE_ROWS_MAX, ..Allowance::new(1, 1) }, Instant::default());
         let asked = [(2, 0), (1, 0), (1, 0), (1, 1)];
         let admitted = asked.map(|(rows, gaps)| allowance.admits(rows, start + SLOW_ROW_GAP * gaps));
         assert_eq!(admitted, [false, true, false, true]);

@@ -55,6 +55,9 @@ pub struct Config {
     pub commit_permits_max: usize,
     /// The same for requests that commit nothing.
     pub read_permits_max: usize,
+    /// The most scattered writes that one user's commits may have in the sequencer at once. Another user waits some
+    /// milliseconds for so many in patches, and up to 0.2 s if they become extents.
+    pub scattered_writes_max: usize,
     /// How often old versions are dropped and removed trees taken apart.
     pub upkeep_pause: Duration,
     /// How often it looks for snapshots and uploads whose time is up.
@@ -93,6 +96,7 @@ impl Config {
             batches_in_flight_max: 16,
             commit_permits_max: 2048,
             read_permits_max: 4096,
+            scattered_writes_max: 32_768,
             upkeep_pause: Duration::from_millis(100),
             expiry_pause: Duration::from_secs(60),
             upkeep_rows: 1024,

@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Config;
 use crate::admission::{Admission, Applicant, Permit, ServiceTarget, WAIT_MAX};
-use crate::allowance::{Allowance, Allowances, SCATTERED_WRITES_MAX};
+use crate::allowance::{Allowance, Allowances};
 use crate::disk_reserve::DiskReserve;
 use crate::pins::Pins;
 use crate::sessions::Session;
@@ -25,8 +25,9 @@ const ROW_BYTES: usize = 64;
 /// What a request costs the sequencer apart from the transactions that it names, in such transactions.
 const REQUEST_COST: usize = 16;
 
-/// A commit of so many scattered writes waits for its user's others of that kind, where it holds up nobody else.
-const HEAVY_WRITES_MIN: usize = 64;
+/// A commit with one part in so many of its user's scattered writes waits for that user's others of its kind, where it holds up
+/// nobody else.
+const HEAVY_COMMITS_MAX: usize = 512;
 
 pub(crate) struct Gate {
     host: Host,
@@ -100,7 +101,8 @@ impl Gate {
     ) -> Option<Clearance> {
         let mut clearance = Clearance { _writes: None };
         let Some(transaction) = commit else { return Some(clearance) };
-        if let writes @ HEAVY_WRITES_MIN.. = transaction.scattered_writes() {
+        let writes = transaction.scattered_writes();
+        if writes * HEAVY_COMMITS_MAX >= self.config.scattered_writes_max {
             drop(permit.take());
             let admitted = self.admit_scattered_writes(user, writes);
             clearance._writes = Some(Box::pin(self.host.timeout(WAIT_MAX, admitted)).await.ok()?);
@@ -134,7 +136,7 @@ impl Gate {
     /// Admission counts commits, and cannot know that one has thousands of writes.
     async fn admit_scattered_writes(&self, user: &User, writes: usize) -> OwnedSemaphorePermit {
         let permits = self.with_allowance(&user.name, |it| it.scattered_writes.clone());
-        permits.acquire_many_owned(writes.min(SCATTERED_WRITES_MAX) as u32).await.expect("never closed")
+        permits.acquire_many_owned(writes.min(self.config.scattered_writes_max) as u32).await.expect("never closed")
     }
 
     pub fn admit_lease_request(&self, user: &str) -> Result<OwnedSemaphorePermit, Refusal> {
@@ -184,6 +186,6 @@ impl Gate {
     }
 
     fn with_allowance<T>(&self, user: &str, act: impl FnOnce(&mut Allowance) -> T) -> T {
-        self.allowances.with(user, self.listed_max(), act)
+        self.allowances.with(user, || Allowance::new(self.listed_max(), self.config.scattered_writes_max), act)
     }
 }

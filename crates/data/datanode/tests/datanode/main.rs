@@ -8,6 +8,7 @@ mod leftovers;
 mod lending;
 mod orders;
 mod restarts;
+mod room;
 mod routes;
 mod store;
 mod support;
