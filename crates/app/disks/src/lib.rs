@@ -1,7 +1,7 @@
 //! One process for all of a machine's disks: a supervisor, with a whole [`Datanode`] for each.
 //!
-//! The rest of the cluster sees each disk as a datanode, with its own name, reports and connections. They share a key, a
-//! [port](SharedPort) and threads. Each runs behind a [`Bulkhead`], so a disk that fails stops by itself, as a process would, and is
+//! The rest of the cluster sees each disk as a datanode, with its own name, reports and connections. They share a key and a
+//! [port](SharedPort). Each runs behind a [`Bulkhead`], so a disk that fails or hangs stops by itself, as a process would, and is
 //! then opened again. A disk's name is in its folder's label, so it may be mounted anywhere.
 //!
 //! `folders` finds the folders, and says which blank ones are new disks. `joining` first asks the cluster which disks it expects.
@@ -38,6 +38,8 @@ const REOPENING: Backoff = Backoff { first: Duration::from_secs(1), max: Duratio
 const FIRST_LOOK_TIME_MAX: Duration = Duration::from_secs(10);
 /// A disk that cannot be marked with a new format holds up the others for this long.
 const MARKING_TIME_MAX: Duration = Duration::from_secs(10);
+/// For each disk's tasks. Its reads and writes have others.
+const THREADS_OF_DISK: usize = 2;
 /// An added disk is named as its process, with a dot and so many of these.
 const NAME_LETTERS: (usize, &[u8]) = (4, b"0123456789abcdefghjkmnpqrstvwxyz");
 
@@ -294,7 +296,7 @@ impl Supervisor {
 
         let (addr, process) = (format!("{}/{name}", template.addr), Some(template.name));
         let config = pactfs_datanode::Config { name, addr, receipt_key, process, ..template.clone() };
-        let bulkhead = Bulkhead::within(self.host.clone());
+        let bulkhead = Bulkhead::within(self.host.clone(), &name, THREADS_OF_DISK)?;
         let datanode = Arc::new(Datanode::start(bulkhead.host(), self.network.clone(), listener, disk, config)?);
         Ok(OpenDisk { name, datanode, folder: Arc::new(folder), bulkhead })
     }

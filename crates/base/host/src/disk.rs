@@ -109,7 +109,8 @@ pub trait File: Send + Sync + 'static {
         self.read_at(offset, &mut out[start..]).inspect_err(|_| out.truncate(start))
     }
 
-    /// As `read_onto`, but fails rather than wait for the disk. A task may call this one directly.
+    /// As `read_onto`, but fails rather than wait for the disk. A task may call this one directly, but only on threads that
+    /// serve no other disk: the kernel begins to read what is missing, and sleeps if the queue of a hung device is full.
     fn read_cached_onto(&self, _offset: u64, _bytes: usize, _out: &mut Vec<u8>) -> io::Result<()> {
         Err(io::ErrorKind::WouldBlock.into())
     }

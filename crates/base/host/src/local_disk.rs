@@ -84,7 +84,13 @@ impl LocalDisk {
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
         let name = if name.is_empty() { "." } else { name };
-        Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+        let open = |flags| rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+        // To note the time of a read is a write, which waits for the disk. Only a file's owner may turn that off.
+        Ok(match open(flags | OFlags::NOATIME) {
+            Err(Errno::PERM) => open(flags)?,
+            opened => opened?,
+        }
+        .into())
     }
 }
 
@@ -307,6 +313,15 @@ mod tests {
         disk.create("segments/1").unwrap();
         for name in ["segments", "segments/1"] {
             assert_eq!(fs::metadata(folder.path().join(name)).unwrap().mode() & 0o077, 0, "{name}");
+        }
+    }
+
+    #[test]
+    fn a_read_from_the_cache_writes_no_time_to_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::claim(folder.path(), "dn1 of cluster a").unwrap();
+        for file in [disk.create("segment").unwrap(), disk.open("segment").unwrap()] {
+            assert!(rustix::fs::fcntl_getfl(file.descriptor().unwrap()).unwrap().contains(OFlags::NOATIME));
         }
     }
 

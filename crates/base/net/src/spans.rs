@@ -82,7 +82,9 @@ impl QueuedSpan {
 
     async fn read_piece(&self) -> io::Result<Vec<u8>> {
         let (offset, bytes, mut piece) = (self.rest.offset, self.rest.bytes.min(PIECE_BYTES), Vec::new());
-        if self.rest.file.read_cached_onto(offset, bytes, &mut piece).is_ok() {
+        // Even a read that refuses to wait has the disk fetch what is missing, and sleeps if the device's queue is full.
+        let is_cached = self.cached_at.elapsed() <= CACHED_FOR || self.rest.file.is_cached(offset, bytes);
+        if is_cached && self.rest.file.read_cached_onto(offset, bytes, &mut piece).is_ok() {
             return Ok(piece);
         }
         let file = self.rest.file.clone();

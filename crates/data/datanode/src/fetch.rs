@@ -204,7 +204,7 @@ impl Fetcher {
         let latest = || order.borrow().sources[nth].clone();
         let (mut source, mut failures) = (latest(), Failures::new());
         let checksum = order.borrow().checksum;
-        for addr in source.addrs.clone() {
+        for addr in self.peers.silent_last(source.addrs.clone()) {
             loop {
                 let failure = match self.read(&addr, &source, checksum, range.clone()).await {
                     Ok(chunks) => return Ok(chunks),

@@ -75,7 +75,7 @@ pub struct VitalsMeter {
 struct MeterState {
     writing: TrimmedMean,
     waking: MovingMean,
-    /// When each write that the disk has in hand was begun.
+    /// When each write, or read from the cache, that the disk has in hand was begun.
     begun: Vec<Instant>,
     /// The same for checks.
     checks_begun: Vec<Instant>,
@@ -87,24 +87,25 @@ pub struct DiskWork {
     pub is_synced: bool,
 }
 
-/// One step of a check, which the disk has in hand until this is dropped.
-pub struct Checking<'a>(&'a VitalsMeter, Instant);
+type Beginnings = fn(&mut MeterState) -> &mut Vec<Instant>;
 
-impl Drop for Checking<'_> {
+/// Work that the disk has in hand until this is dropped.
+pub struct InHand<'a>(&'a VitalsMeter, Beginnings, Instant);
+
+impl Drop for InHand<'_> {
     fn drop(&mut self) {
-        let begun = &mut self.0.state.lock().checks_begun;
-        begun.swap_remove(begun.iter().position(|at| *at == self.1).expect("it was added when it began"));
+        let mut state = self.0.state.lock();
+        let begun = self.1(&mut state);
+        begun.swap_remove(begun.iter().position(|at| *at == self.2).expect("it was added when it began"));
     }
 }
 
 impl VitalsMeter {
     pub fn time(&self, host: &Host, write: impl FnOnce() -> DiskWork) {
-        let began = host.now();
-        self.state.lock().begun.push(began);
+        let (began, writing) = (host.now(), self.busy(host));
         let DiskWork { bytes, is_synced } = write();
+        drop(writing);
         let (mut state, now) = (self.state.lock(), host.now());
-        let ours = state.begun.iter().position(|at| *at == began).expect("it was added above");
-        state.begun.swap_remove(ours);
         // Idle writers keep asking after their copies, which says nothing of the disk.
         if is_synced || bytes > 0 {
             self.note_use();
@@ -121,10 +122,20 @@ impl VitalsMeter {
         self.uses.load(Ordering::Relaxed)
     }
 
-    pub fn checking(&self, host: &Host) -> Checking<'_> {
+    /// For one step of a check.
+    pub fn checking(&self, host: &Host) -> InHand<'_> {
+        self.begin(host, |state| &mut state.checks_begun)
+    }
+
+    /// For a write, or a read from the page cache. Even that can sleep on a disk that hangs, and no write may then be begun.
+    pub fn busy(&self, host: &Host) -> InHand<'_> {
+        self.begin(host, |state| &mut state.begun)
+    }
+
+    fn begin(&self, host: &Host, beginnings: Beginnings) -> InHand<'_> {
         let began = host.now();
-        self.state.lock().checks_begun.push(began);
-        Checking(self, began)
+        beginnings(&mut self.state.lock()).push(began);
+        InHand(self, beginnings, began)
     }
 
     pub fn vitals(&self, now: Instant, is_read_only: bool, has_unfinished_copies: bool, scrub_age: Duration) -> Vitals {

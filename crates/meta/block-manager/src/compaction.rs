@@ -36,6 +36,8 @@ pub const BUSY_SHARE: f64 = 0.1;
 const IMPATIENT_ROUNDS: u32 = 12;
 /// But such rounds take at most about this share of the time. Each may rewrite millions of extents that the last one did.
 const IMPATIENT_SHARE: f64 = 0.1;
+/// A run is left for a later round if it has not been gathered in so many times the timeout of a fetch.
+const RUN_TIMEOUTS_MAX: u32 = 20;
 
 pub struct Compactor {
     pub context: Arc<Context>,
@@ -139,6 +141,9 @@ impl Compactor {
                 None => self.context.tick().await,
             }
         };
+        if !self.context.coordinator.admit_growth(&|pinned| run.growth_bytes(pinned)) {
+            return false;
+        }
         // This looks at every open transaction, which the sequencer has no time for. An older answer is as good.
         let oldest_snapshot = self.context.coordinator.oldest_snapshot();
         let twins = self.safe_twins(&run);
@@ -150,7 +155,8 @@ impl Compactor {
                 Ok(true) | Err(_) => return false,
             }
         }
-        self.rewrite(run, None, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
+        let deadline = self.context.host.now() + self.context.config.fetch_timeout * RUN_TIMEOUTS_MAX;
+        self.rewrite(run, deadline, move |draft, run, txn, block| draft.compact(run, txn, block, oldest_snapshot)).await
     }
 
     /// The twins whose blocks are as safe as a new one would have to be, since relinking frees the old blocks. A block's row
@@ -168,11 +174,11 @@ impl Compactor {
     }
 
     /// Has a run stored as one block, which `swap` is to put in its place. Returns whether both succeeded.
-    /// It fails if datanodes are still too busy to take the order at the `deadline`.
+    /// It fails if too few datanodes have stored it by the `deadline`. What they store later is garbage.
     pub async fn rewrite(
         self: &Arc<Self>,
         run: ExtentRun,
-        deadline: Option<Instant>,
+        deadline: Instant,
         swap: impl FnOnce(&mut Draft, &ExtentRun, TxnId, &NewBlock) -> bool + Send + 'static,
     ) -> bool {
         let Ok(txn) = self.context.sequence(self, |this, draft| this.transactions.begin_gathering(draft)).await else {
@@ -208,8 +214,8 @@ impl Compactor {
         })
     }
 
-    /// Has datanodes store `run` as `block`, and returns when each has done so or failed.
-    async fn gather(&self, block: BlockId, run: &ExtentRun, deadline: Option<Instant>) {
+    /// Has datanodes store `run` as `block`, and returns when each has done so or failed, or at the `deadline`.
+    async fn gather(&self, block: BlockId, run: &ExtentRun, deadline: Instant) {
         let wish = PlacementRequest { copies: run.copies_wanted(), spares: 0, near: None, avoid: &[], backlog: None };
         let Ok(targets) = placement::place(&self.registry.read(), &wish, &mut self.context.rng()) else { return };
         if !self.keeps_spread(self.context.view(), run, targets.iter().copied()) {
@@ -220,7 +226,7 @@ impl Compactor {
                 registry.is(target, |it| it.is_live() && !self.copier.has_room(registry, it))
             };
             while is_busy(&self.registry.read()) {
-                if deadline.is_some_and(|deadline| self.context.host.now() >= deadline) {
+                if self.context.host.now() >= deadline {
                     return;
                 }
                 self.context.tick().await;
@@ -228,7 +234,7 @@ impl Compactor {
             let Some(fetch) = self.gathering_order(block, run, target) else { return };
             self.copier.start(target, fetch);
         }
-        while self.copier.is_being_fetched(block) {
+        while self.copier.is_being_fetched(block) && self.context.host.now() < deadline {
             self.context.tick().await;
         }
     }

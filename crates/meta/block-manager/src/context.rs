@@ -43,8 +43,9 @@ pub trait Coordinator: Send + Sync + 'static {
     fn has_inherited_writers(&self) -> bool;
     /// The clock of this reign's tickets.
     fn now_ms(&self) -> u64;
-    /// Whether the namenodes have room for so many more bytes of rows. If so, they are counted against it.
-    fn admit_growth(&self, row_bytes: usize) -> bool;
+    /// Whether the namenodes have room for a rewrite. If so, it is counted against that. `row_bytes` is given the newest
+    /// position that is pinned for long, and says how many more bytes of rows there will be.
+    fn admit_growth(&self, row_bytes: &dyn Fn(Option<Position>) -> usize) -> bool;
     /// For how long the sequencer has been at work in this reign.
     fn sequencing_time(&self) -> Duration;
 }

@@ -2,23 +2,43 @@
 //!
 //! Folding changes a file's base, so readers must then fetch its map again. A file is therefore folded only once it has been left
 //! alone and the sequencer has time, or once its patches are old, or when they are so many or so large that it is urgent.
-//! This pass is apart from compaction, which may take hours, and it needs no datanode: a gathering that fails is done without.
+//! This pass is apart from compaction, which may take hours, and it needs no datanode: a gathering that fails or is late is done
+//! without, and the rounds go on beside a file that is slow.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use futures::channel::{mpsc, oneshot};
+use futures::future::{BoxFuture, join};
 use futures::stream::{self, StreamExt};
-use pactfs_namespace::{Gathering, PatchedFile};
-use pactfs_types::Position;
+use pactfs_namespace::{FoldStep, Gathering, PatchedFile};
+use pactfs_types::{InodeId, Position};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::compaction::{BUSY_SHARE, Compactor};
 
 const FILES_AT_ONCE: usize = 8;
+/// So many more may be under way, which have taken longer than the gap between two rounds.
+const SLOW_FILES_MAX: usize = 8;
 /// Patches that have outlasted this many rounds are folded whatever else goes on.
 const PATIENT_ROUNDS: usize = 12;
 
+/// The folds that have begun. They may outlast their round.
+struct UnderWay {
+    files: Arc<Mutex<BTreeSet<InodeId>>>,
+    room: Arc<Semaphore>,
+    folds: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
+}
+
 impl Compactor {
     pub async fn fold_forever(self: Arc<Self>) {
+        let ((folds, begun), room) = (mpsc::unbounded(), Arc::new(Semaphore::new(FILES_AT_ONCE + SLOW_FILES_MAX)));
+        let under_way = UnderWay { files: Arc::default(), room, folds };
+        join(self.run_rounds(&under_way), begun.for_each_concurrent(None, |fold| fold)).await;
+    }
+
+    async fn run_rounds(self: &Arc<Self>, under_way: &UnderWay) {
         let (context, gap) = (&self.context, self.context.config.compaction_gap);
         let mut rounds = VecDeque::from([Position(0); PATIENT_ROUNDS]);
         loop {
@@ -27,11 +47,11 @@ impl Compactor {
             let long_ago = rounds.pop_front().expect("one was just added");
             context.host.sleep(gap).await;
             let is_busy = context.coordinator.sequencing_time() - sequenced > gap.mul_f64(BUSY_SHARE);
-            self.fold_queued(if is_busy { Position(0) } else { before_the_gap }, long_ago).await;
+            self.fold_queued(under_way, if is_busy { Position(0) } else { before_the_gap }, long_ago).await;
         }
     }
 
-    async fn fold_queued(self: &Arc<Self>, quiet_since: Position, long_ago: Position) {
+    async fn fold_queued(self: &Arc<Self>, under_way: &UnderWay, quiet_since: Position, long_ago: Position) {
         let (page, mut after) = (self.context.config.page, None);
         loop {
             let this = self.clone();
@@ -42,11 +62,27 @@ impl Compactor {
             files.sort_by_key(|file| !file.is_urgent);
             // One that is urgent has a round's time for the transactions that are older than its patches to end.
             let may_wait = |file: &PatchedFile| !file.is_folding || !(file.is_urgent || file.oldest <= long_ago);
-            stream::iter(files).for_each_concurrent(FILES_AT_ONCE, |file| self.fold_file(file, may_wait(&file))).await;
+            let fold = |file| self.start_fold(under_way, file, may_wait(&file));
+            stream::iter(files).for_each_concurrent(FILES_AT_ONCE, fold).await;
             if after.is_none() {
                 break;
             }
         }
+    }
+
+    /// Returns when the fold has ended, or has turned out to be slow.
+    async fn start_fold(self: &Arc<Self>, under_way: &UnderWay, file: PatchedFile, may_wait: bool) {
+        if !under_way.files.lock().insert(file.file) {
+            return;
+        }
+        let room = under_way.room.clone().acquire_owned().await;
+        let (this, files, (running, ended)) = (self.clone(), under_way.files.clone(), oneshot::channel::<()>());
+        _ = under_way.folds.unbounded_send(Box::pin(async move {
+            this.fold_file(file, may_wait).await;
+            files.lock().remove(&file.file);
+            drop((room, running));
+        }));
+        _ = self.context.host.timeout(self.context.config.compaction_gap, ended).await;
     }
 
     /// If a step fails, a later round goes on from there.
@@ -68,13 +104,12 @@ impl Compactor {
         loop {
             let this = self.clone();
             let plan = context.host.blocking(move || this.context.view().plan_fold(file, rows, gathering));
-            let Some(step) = plan.await.filter(|step| context.coordinator.admit_growth(step.growth_bytes())) else {
-                return;
-            };
+            let has_room = |step: &FoldStep| context.coordinator.admit_growth(&|pinned| step.growth_bytes(pinned));
+            let Some(step) = plan.await.filter(has_room) else { return };
             let is_last = step.is_last();
             if let Some(run) = step.gathered().cloned() {
                 // A repair can keep the datanodes busy for hours, and commits may be waiting for this pass.
-                let deadline = Some(context.host.now() + context.config.fetch_timeout);
+                let deadline = context.host.now() + context.config.fetch_timeout;
                 let is_stored =
                     self.rewrite(run, deadline, move |draft, _, txn, block| draft.fold(&step, Some((txn, block))));
                 gathering = if is_stored.await { gathering } else { None };

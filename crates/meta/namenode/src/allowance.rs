@@ -40,6 +40,8 @@ pub(crate) struct Allowance {
     /// A permit for each transaction that the user's renewals may have the sequencer look at.
     pub bookkeeping: Arc<Semaphore>,
     pub long_commits: Arc<Semaphore>,
+    /// For the one commit of the user's that waits to [run alone](crate::turns::Turns::alone).
+    pub alone: Arc<Semaphore>,
     /// A permit for each write of the user's large commits that are under way.
     pub scattered_writes: Arc<Semaphore>,
     pub lease_requests: Arc<Semaphore>,
@@ -58,6 +60,7 @@ impl Allowance {
         Self {
             bookkeeping: Arc::new(Semaphore::new(listed_max)),
             long_commits: Arc::new(Semaphore::new(1)),
+            alone: Arc::new(Semaphore::new(1)),
             scattered_writes: Arc::new(Semaphore::new(scattered_writes_max)),
             lease_requests: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),
             lock_waits: Arc::new(Semaphore::new(LEASE_REQUESTS_MAX)),

@@ -227,6 +227,18 @@ impl DiskReserve {
         self.charged.load(Ordering::Relaxed) + cost > self.charged_max.load(Ordering::Relaxed)
     }
 
+    /// Folding and compaction may not use the reserve. A row that they replace takes more room than before, while a pin sees it.
+    pub fn admit_rewrite(&self, row_bytes: impl Fn(Option<Position>) -> usize, pins: &Pins) -> bool {
+        // There may be thousands of pins to look through, so while room is plentiful every row counts as seen.
+        let mut bytes = row_bytes(Some(Position::NEWEST));
+        if self.is_short_of(bytes) {
+            bytes = row_bytes(self.newest_pin(pins, Position::NEWEST));
+        }
+        let has_room = bytes == 0 || !self.is_short_of(bytes);
+        self.charge_bytes(if has_room { bytes } else { 0 });
+        has_room
+    }
+
     /// Folding adds rows, and may not use the reserve. A commit must not wait for it then.
     pub fn stops_folding(&self) -> bool {
         self.is_short_of(FOLD_STEP_BYTES_MAX)

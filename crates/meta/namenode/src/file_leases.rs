@@ -73,6 +73,7 @@ impl File {
 #[derive(Default)]
 struct Table {
     files: BTreeMap<InodeId, File>,
+    /// Without the orphans, or a crash would keep its user from writing.
     leases_by_user: BTreeMap<String, usize>,
     claims_made: u64,
     /// By client, the files whose leases have been recalled and not tended since.
@@ -291,24 +292,34 @@ impl FileLeases {
     }
 
     /// Counts a round of upkeep, and gives the leases to break. An orphan that nobody wants is kept for long, so that a
-    /// mount that was only paused has lost nothing.
+    /// mount that was only paused has lost nothing. But a user may have no more orphans than leases.
     pub fn age(
         &self,
         round: Duration,
         has_session: impl Fn(&Holder) -> bool,
         config: &Config,
     ) -> Vec<(FileLease, Bearer)> {
-        let mut overdue = Vec::new();
-        for (&inode, file) in &mut self.0.lock().files {
+        let (mut overdue, mut orphans_by_user) = (Vec::new(), BTreeMap::<&str, usize>::new());
+        let Table { files, leases_by_user, .. } = &mut *self.0.lock();
+        for (&inode, file) in files {
             let is_wanted = file.is_wanted();
-            let Some(Lease { row: LeaseRow { holder, since, .. }, recalled, orphaned }) = &mut file.lease else {
+            let Some(Lease { row: LeaseRow { holder, since, user }, recalled, orphaned }) = &mut file.lease else {
                 continue;
             };
             let is_live = has_session(holder);
+            if is_live != orphaned.is_zero() {
+                let leases = leases_by_user.get_mut(user).expect("it was counted when it was added");
+                *leases = if is_live { *leases + 1 } else { *leases - 1 };
+            }
             *orphaned = if is_live { Duration::ZERO } else { *orphaned + round };
             *recalled = recalled.map(|time| time + round);
+            let is_one_too_many = !is_live && {
+                let orphans = orphans_by_user.entry(user).or_default();
+                *orphans += 1;
+                *orphans > config.user_transactions_max
+            };
             let has_failed = !is_live || *recalled > Some(config.lease);
-            if (is_wanted && has_failed) || *orphaned > config.outcome_retention {
+            if (is_wanted && has_failed) || is_one_too_many || *orphaned > config.outcome_retention {
                 overdue.push((FileLease { inode, client: holder.client, since: *since }, holder.opener));
             }
         }
@@ -317,9 +328,10 @@ impl FileLeases {
 
     pub fn end(&self, draft: &mut Draft, lease: FileLease, opener: Bearer) {
         let mut table = self.0.lock();
-        let Some(user) = table.find(lease, opener).map(|found| found.row.user.clone()) else { return };
+        let Some(found) = table.find(lease, opener) else { return };
+        let (user, is_counted) = (found.row.user.clone(), found.orphaned.is_zero());
         draft.remove(file_leases_key().with(lease.inode));
-        table.leases_by_user.entry(user).and_modify(|leases| *leases -= 1);
+        table.leases_by_user.entry(user).and_modify(|leases| *leases -= usize::from(is_counted));
         table.untold.remove(&(lease.client, lease.inode));
         table.change(lease.inode, |file| file.lease = None);
     }

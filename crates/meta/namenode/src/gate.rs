@@ -40,7 +40,8 @@ pub(crate) struct Gate {
     allowances: Allowances,
 }
 
-/// Leave for a commit to go to the sequencer. It must be kept until that is decided.
+/// Leave for one pass of a commit through the sequencer. It is kept until that pass is over, and no longer: the client for
+/// which the commit then waits may need the same permits.
 pub(crate) struct Clearance {
     _writes: Option<OwnedSemaphorePermit>,
 }
@@ -93,10 +94,12 @@ impl Gate {
     }
 
     /// For a transaction whose steps have run. `None` if its commit is to be put off. If it has to wait, it gives up its `permit`.
+    /// Only before its first pass is it put off for want of permits, since it would afterwards lose its place in other queues.
     pub async fn clear(
         &self,
         user: &User,
         commit: Option<&Transaction>,
+        is_first_pass: bool,
         permit: &mut Option<Permit>,
     ) -> Option<Clearance> {
         let mut clearance = Clearance { _writes: None };
@@ -104,8 +107,11 @@ impl Gate {
         let writes = transaction.scattered_writes();
         if writes * HEAVY_COMMITS_MAX >= self.config.scattered_writes_max {
             drop(permit.take());
-            let admitted = self.admit_scattered_writes(user, writes);
-            clearance._writes = Some(Box::pin(self.host.timeout(WAIT_MAX, admitted)).await.ok()?);
+            let admitted = Box::pin(self.admit_scattered_writes(user, writes));
+            clearance._writes = Some(match is_first_pass {
+                true => Box::pin(self.host.timeout(WAIT_MAX, admitted)).await.ok()?,
+                false => admitted.await,
+            });
         }
         let awaits_folding = transaction.awaits_folding(&self.config.thresholds);
         // Nobody is refused on an old measurement, since space may just have been freed.
@@ -131,6 +137,13 @@ impl Gate {
     /// One at a time, so that others' commits get in between.
     pub async fn admit_long_commit(&self, user: &User) -> OwnedSemaphorePermit {
         self.with_allowance(&user.name, |it| it.long_commits.clone()).acquire_owned().await.expect("never closed")
+    }
+
+    /// A place among the commits that wait to run alone. Users take turns there, and so do one user's sessions.
+    pub async fn admit_alone(&self, session: &Session, user: &User) -> [OwnedSemaphorePermit; 2] {
+        let of_session = session.alone.clone().acquire_owned().await.expect("never closed");
+        let of_user = self.with_allowance(&user.name, |it| it.alone.clone()).acquire_owned().await;
+        [of_session, of_user.expect("never closed")]
     }
 
     /// Admission counts commits, and cannot know that one has thousands of writes.

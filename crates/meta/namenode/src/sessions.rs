@@ -20,7 +20,7 @@ use pactfs_types::{Error, FsPath, Identity, Position, Role, SessionId, TxnId, Us
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, SetOnce};
 
 use crate::Config;
 use crate::admission::Permit;
@@ -79,6 +79,8 @@ pub(crate) struct Session {
     /// Held during a renewal, since what one costs depends on the one before it.
     pub renewing: tokio::sync::Mutex<()>,
     pub early_validation: EarlyValidation,
+    /// Where its commits wait to [run alone](crate::turns::Turns::alone), before they wait for their user's other sessions.
+    pub alone: Arc<Semaphore>,
 }
 
 struct SessionState {
@@ -125,6 +127,8 @@ pub(crate) struct OpenTxn {
     pub snapshot: Mutex<Granted>,
     /// Held while a request is served, so that its repeat waits and then finds the answer.
     pub progress: Arc<tokio::sync::Mutex<TxnProgress>>,
+    /// Set inside the sequencer, as it ends. It wakes a request that still waits on its behalf.
+    pub ended: SetOnce<()>,
 }
 
 /// The checks of a session's watched transactions. One runs at a time, and may outlast its renewal.
@@ -237,6 +241,7 @@ impl Sessions {
             state,
             renewing,
             early_validation: EarlyValidation::default(),
+            alone: Arc::new(Semaphore::new(1)),
         });
         self.open.write().insert(id, session.clone());
         session
@@ -314,7 +319,7 @@ impl Sessions {
         session.usage.sessions.fetch_sub(1, Ordering::Relaxed);
         session.usage.listed.fetch_sub(state.marks.still_open.len(), Ordering::Relaxed);
         (state.ended, state.inheritance) = (true, None);
-        state.txns.drain().map(|(_, open)| open.id).collect()
+        state.txns.drain().inspect(|(_, open)| open.note_end()).map(|(_, open)| open.id).collect()
     }
 
     /// One that has no snapshot yet is given the `newest`. Ages count from when this reign `took_over`, at the earliest.
@@ -502,9 +507,11 @@ impl Session {
         self.run_folder.as_ref().is_some_and(|folder| check_run_lasts(view, folder).is_err())
     }
 
+    /// Call this inside the sequencer, for a transaction that ends there.
     pub fn release(&self, seq: u64) {
         self.forget_upload(seq);
-        self.state.lock().txns.remove(&seq);
+        let released = self.state.lock().txns.remove(&seq);
+        released.inspect(|open| open.note_end());
     }
 
     pub fn note_warrant(&self, seq: u64, warrant: Option<&Warrant>, submitter: &Arc<User>) {
@@ -565,7 +572,7 @@ impl Session {
         // The marks alone would end them, but the bit restarts the time for which an outcome is kept.
         let rows_added = abandoned.iter().map(|&seq| txn_table::record(draft, txn(seq), false, now)).sum();
         listed.store(user_lists, Ordering::Relaxed);
-        state.txns.retain(|&seq, _| marks.allow(seq));
+        state.txns.extract_if(|&seq, _| !marks.allow(seq)).for_each(|(_, open)| open.note_end());
         state.uploads.retain(|&seq, _| marks.allow(seq));
         state.warrants.retain(|&seq, _| marks.allow(seq));
         if marks != state.marks || state.recorded_rounds > 0 {
@@ -631,7 +638,12 @@ impl OpenTxn {
             begun,
             snapshot: Mutex::new(snapshot),
             progress: Arc::default(),
+            ended: SetOnce::new(),
         })
+    }
+
+    fn note_end(&self) {
+        _ = self.ended.set(());
     }
 
     /// Drops what its first so many `requests` have built. Its client will replay them.

@@ -218,10 +218,8 @@ impl pactfs_block_manager::Coordinator for ForBlockManager {
         self.coordinator.upgrade().is_none_or(|this| this.sessions.has_inherited_writers())
     }
 
-    fn admit_growth(&self, row_bytes: usize) -> bool {
-        let admitting =
-            self.coordinator.upgrade().filter(|this| row_bytes == 0 || !this.reserve.is_short_of(row_bytes));
-        admitting.inspect(|this| this.reserve.charge_bytes(row_bytes)).is_some()
+    fn admit_growth(&self, row_bytes: &dyn Fn(Option<Position>) -> usize) -> bool {
+        self.coordinator.upgrade().is_some_and(|this| this.reserve.admit_rewrite(row_bytes, &this.pins))
     }
 
     fn sequencing_time(&self) -> Duration {

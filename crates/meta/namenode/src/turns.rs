@@ -43,7 +43,7 @@ pub(crate) struct Turns {
     losers: Mutex<Losers>,
     queues: Mutex<FxHashMap<String, [TurnQueue; QUEUES]>>,
     reservations: Mutex<Vec<ReservedRows>>,
-    /// Where losers wait to run alone, so that only one at a time holds up the pipeline.
+    /// Where losers wait to run alone, so that only one at a time holds up the pipeline. Each user has one place here.
     pub alone: tokio::sync::Mutex<()>,
 }
 

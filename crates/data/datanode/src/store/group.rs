@@ -131,6 +131,7 @@ impl GroupWriter<'_> {
         let record = |upload: &PartialCopy| (upload.record(host.random() as u32, tag_key), upload.file.clone());
         let mut copies: Vec<_> = finished.iter().map(record).collect();
         copies.sort_unstable_by_key(|(record, _)| record.place);
+        finished.iter().for_each(|upload| warn_if_unfreed(upload.give_back_rest()));
         // After a failed fsync nobody hears anything before the process halts.
         self.volume.or_halt("make copies durable", Segments::commit(&copies));
         finished.iter().for_each(forget_unfinished);

@@ -13,12 +13,13 @@ use pactfs_types::datanode::SMALL_BLOCK_BYTES_MAX;
 use super::{BlockStore, Condition};
 
 impl BlockStore {
-    /// `None` if the range must be [read](Self::read) instead, which also names any trouble. It never waits for the disk.
+    /// `None` if the range must be [read](Self::read) instead, which also names any trouble.
     pub fn lend(&self, block: BlockId, range: &Range<u32>) -> Option<(Vec<Chunk>, FileSpan)> {
         // Less is copied sooner than it is found in the cache.
         (range.len() > SMALL_BLOCK_BYTES_MAX as usize && self.held(block)?.condition == Condition::Good)
             .then_some(())?;
         let record = self.volume.index.lock().readable(block)?;
+        let _busy = self.meter.busy(&self.volume.host);
         record.lend(self.volume.segments.file_if_open(record.place.segment)?, record.find(range).ok()?)
     }
 }

@@ -264,6 +264,7 @@ impl BlockStore {
         let (mut body, must_reread) =
             (Vec::with_capacity(range.len()), purpose == ReadPurpose::Proof && rows.start == 0);
         if let Some(file) = self.volume.segments.file_if_open(record.place.segment).filter(|_| !must_reread)
+            && let _busy = self.meter.busy(&self.volume.host)
             && let Ok(table) = record.read(&*file, range.clone(), ReadFrom::Cache, &mut body)
         {
             return Ok((record.stored(), table, body.into()));
@@ -526,6 +527,7 @@ impl BlockStore {
     /// Any trouble is left for [`Self::read_from_disk`] to name.
     fn read_cached(&self, WantedChunks { block, range, .. }: &WantedChunks, out: &mut Vec<u8>) -> Option<Vec<Chunk>> {
         let record = self.volume.index.lock().readable(*block)?;
+        let _busy = self.meter.busy(&self.volume.host);
         record
             .read(
                 &*self.volume.segments.file_if_open(record.place.segment)?,

@@ -164,6 +164,14 @@ impl PartialCopy {
         CopyRecord { checksum: BlockSum([0; _], self.kind), ..record }
     }
 
+    /// For one that is whole. A streamed copy may end far short of its place, and only what it uses is released with it. XFS
+    /// allocates ahead of a file that grows, so the rest need not be a hole.
+    pub fn give_back_rest(&self) -> io::Result<()> {
+        let used = Allocation { size: CopySize { bytes: self.whole.bytes, pages: self.pages_written }, ..self.place };
+        let (start, end) = (used.span().end, self.place.span().end);
+        if start < end { self.file.punch_hole(start, end - start) } else { Ok(()) }
+    }
+
     /// For one that is whole.
     pub fn record(&self, nonce: u32, key: &TagKey) -> CopyRecord {
         let size = CopySize { bytes: self.whole.bytes, pages: self.pages_written };

@@ -311,12 +311,11 @@ impl Segments {
     ///
     /// A crash in here leaves space that no slot accounts for, which the next sweep gives back.
     pub fn release(&self, places: &[Allocation]) -> io::Result<()> {
-        let segment = places[0].segment;
-        if self.let_go(segment, places.len() as u32)? {
-            return Ok(());
-        }
-        let runs = places.chunk_by(|a, b| a.span().end == b.span().start);
-        self.punch(segment, &Vec::from_iter(runs.map(|run| run[0].span().start..run[run.len() - 1].span().end)))
+        let (segment, runs) = (places[0].segment, places.chunk_by(|a, b| a.span().end == b.span().start));
+        // Even a segment's last places are punched. A reader that has stopped within a lent part keeps the removed file open.
+        let holes = Vec::from_iter(runs.map(|run| run[0].span().start..run[run.len() - 1].span().end));
+        let punched = self.punch(segment, &holes);
+        if self.let_go(segment, places.len() as u32)? { Ok(()) } else { punched }
     }
 
     pub fn file(&self, segment: u32) -> io::Result<Arc<dyn File>> {

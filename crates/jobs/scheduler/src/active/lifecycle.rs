@@ -217,7 +217,8 @@ impl Active {
             DeferredAction::Fail(why) => (JobState::Failed, Some(why)),
             DeferredAction::Publish => {
                 let publishing = async {
-                    self.complete_timeline(&job).await;
+                    self.await_workers_lines(&job).await;
+                    self.correct_timeline(&job).await;
                     self.publish(&job).await
                 };
                 match tokio::join!(publishing, earlier_removals.get_or_init(|| self.warn_of_earlier_removals(&job))).0 {
@@ -261,9 +262,8 @@ impl Active {
         }
     }
 
-    /// Sees that it shows as committed the attempts that the job is about to publish, and no others.
-    async fn complete_timeline(self: &Arc<Self>, job: &Job) {
-        self.await_workers_lines(job).await;
+    /// Sees that it shows as committed the attempts that count at the job's end, and no others.
+    async fn correct_timeline(self: &Arc<Self>, job: &Job) {
         let tasks = self.read(|board| board.jobs.get(&job.id).map(JobProgress::misreported_tasks));
         let Some(tasks) = tasks.filter(|tasks| !tasks.is_empty()) else { return };
         let wanted = |line: &AttemptReport| tasks.contains(&TaskId { stage: line.stage, index: line.task });
@@ -364,6 +364,9 @@ impl Active {
         let halt = |board: &mut Board| {
             board.halt(job.id).map(|job| (job.status(), job.unsaved.clone(), job.tasks_accounted_for()))
         };
+        if state != JobState::Published && self.step(|board| is_on(board) && board.halt(job.id).is_some()) {
+            self.correct_timeline(job).await;
+        }
         let halted = self.step(|board| if is_on(board) { halt(board) } else { None });
         let Some((status, unsaved, known)) = halted else { return Ok(()) };
         let status =

@@ -133,7 +133,7 @@ impl Coordinator for Log {
         self.state.lock().has_inherited_writers
     }
 
-    fn admit_growth(&self, _: usize) -> bool {
+    fn admit_growth(&self, _: &dyn Fn(Option<Position>) -> usize) -> bool {
         true
     }
 

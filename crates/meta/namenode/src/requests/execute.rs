@@ -5,7 +5,7 @@
 //!    the transaction.
 //! 2. [`Coordinator::run_request`] runs the request's steps on the transaction's snapshot, if there is
 //!    [memory](crate::memory) for them.
-//! 3. [`Coordinator::commit`] has the [gate](crate::gate) clear it, and calls [`Coordinator::sequence`], which [prepares](super::preparing)
+//! 3. [`Coordinator::commit`] calls [`Coordinator::sequence`], which has the [gate](crate::gate) clear it, [prepares](super::preparing)
 //!    the transaction's new rows, queues it for the sequencer, and waits.
 //! 4. [`Coordinator::decide`] runs in the sequencer. It checks a worker's warrant again, the receipts of new blocks and
 //!    the disk reserve, has the reads validated and the quotas checked, and adds the writes and the outcome to the batch.
@@ -49,8 +49,8 @@ enum Decision {
     NeedCopies(Vec<u32>),
     /// The namenodes have no room for it, and its client will wait. It is still open.
     NoRoom,
-    /// A folder's quota cannot be checked until a count has ended. It is still open.
-    Uncounted,
+    /// The gate has not cleared it, or a folder's quota cannot be checked until a count has ended. It is still open.
+    PutOff,
     /// It changes folders that are leased, and must try again once this is complete. It is still open.
     Recalls(Recall),
     /// An earlier request ended it, with this outcome if that is still known.
@@ -245,21 +245,16 @@ impl Coordinator {
     async fn commit(
         self: &Arc<Self>,
         peer: &Identity,
-        mut pending: PendingCommit,
-        mut permit: Option<Permit>,
+        pending: PendingCommit,
+        permit: Option<Permit>,
     ) -> Result<Executed, Refusal> {
-        let transaction = pending.progress.transaction.as_ref();
-        let Some(_clearance) = self.gate.clear(&pending.open.user, transaction, &mut permit).await else {
-            pending.progress.waiting_commit = Some(pending.steps);
-            return Ok(Executed::PutOff);
-        };
         let (asked, open) = (self.host.now(), pending.open.clone());
         let requester = Requester::within(peer, open.id);
         let mut sequenced = self.sequence(pending, permit, Self::decide).await;
         // The recall is kept until the next try is over, so that its folders are not leased again meanwhile.
-        while let Ok((Decision::Recalls(recall), pending)) = sequenced {
+        while let Ok((Some(Decision::Recalls(recall)), pending)) = sequenced {
             let again = async {
-                self.unless_deposed(recall.complete()).await?;
+                self.while_open(&open, recall.complete()).await?;
                 self.sequence(pending, None, Self::decide).await
             };
             sequenced = Box::pin(again).await;
@@ -269,6 +264,7 @@ impl Coordinator {
             self.audit(requester, &mut *open.progress.lock().await, Some(AuditOutcome::InDoubt));
             return Err(Refusal::NotCoordinator);
         };
+        let decision = decision.unwrap_or(Decision::PutOff);
         self.audit(requester, &mut progress, decision.audit_outcome());
         progress.transaction.iter_mut().for_each(Transaction::unprepare);
 
@@ -300,7 +296,7 @@ impl Coordinator {
                 progress.waiting_commit = Some(steps);
                 Ok(Executed::NoRoom)
             }
-            Decision::Uncounted => {
+            Decision::PutOff => {
                 progress.waiting_commit = Some(steps);
                 Ok(Executed::PutOff)
             }
@@ -361,7 +357,7 @@ impl Coordinator {
         }
         if committed.as_ref().is_err_and(Error::is_uncounted) {
             draft.count_awaited_trees();
-            return Some(Decision::Uncounted);
+            return Some(Decision::PutOff);
         }
         if committed.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
             if may_lose {

@@ -172,9 +172,10 @@ impl Coordinator {
         }
         let has_session = |holder: &Holder| live.get(&holder.client).is_some_and(|it| it.contains(&holder.opener));
         let overdue = self.file_leases.age(round, has_session, &self.config);
-        join_all(overdue.into_iter().map(|(lease, opener)| {
-            tracing::info!(client = %lease.client, "the lease on an open file is broken");
-            self.change(move |this, draft| this.file_leases.end(draft, lease, opener))
+        join_all(overdue.chunks(self.config.upkeep_rows).map(|page| {
+            let page = page.to_vec();
+            tracing::info!(leases = page.len(), client = %page[0].0.client, "leases on open files are broken");
+            self.change(move |this, draft| page.into_iter().for_each(|(it, opener)| this.file_leases.end(draft, it, opener)))
         }))
         .await;
     }

@@ -8,7 +8,9 @@
 //! - If it has, only the client can run the work again. After a few losses its retry gets a [turn](crate::turns), and
 //!   commits that would spoil that turn wait here.
 //!
-//! A commit may also need more passes through the sequencer without having lost: see [`Wait`].
+//! A commit may also need more passes through the sequencer without having lost: see [`Wait`]. Between two passes it holds
+//! no permit, since the client that it waits for may need the same ones. It keeps only its place in that client's queue, and
+//! [gives that up](Coordinator::while_open) when its transaction ends.
 //!
 //! None of this bears on correctness, since every commit is validated in the same way in the end.
 
@@ -84,24 +86,35 @@ struct Waited {
 
 impl Coordinator {
     /// Takes `pending` through the sequencer until `decide` settles it. Most commits need one pass.
+    /// There is no decision if the gate puts it off.
     pub(super) async fn sequence<T: Send + 'static>(
         self: &Arc<Self>,
         mut pending: PendingCommit,
         mut permit: Option<Permit>,
         decide: Decide<T>,
-    ) -> Result<(T, PendingCommit), Deposed> {
+    ) -> Result<(Option<T>, PendingCommit), Deposed> {
         let (asked, mut losses, mut held_back) = (self.host.now(), 0, None);
         // A repeat takes a few bytes to ask for, and costs the sequencer as much as all the transaction's requests did.
         let is_large = pending.progress.transaction.as_ref().is_some_and(|it| it.bytes() > REPEATED_BRIEFLY_BYTES_MAX);
-        let mut is_long = std::mem::replace(&mut pending.progress.has_asked, true) && is_large;
+        let (mut is_long, mut is_first_pass) = (pending.progress.has_asked && is_large, true);
         // The first keeps its place, so that it waits again only for those who came before it.
         let mut claims = Vec::new();
         let mut turn = None;
         loop {
-            let long_commit = if is_long { Some(self.gate.admit_long_commit(&pending.open.user).await) } else { None };
-            pending = self.prepare(pending, &mut permit).await;
+            let open = &pending.open;
             let may_lose = pending.steps.rerunnable.is_some() && losses < LOSSES_MAX;
-            let runs_alone = may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE;
+            let place_alone = match may_lose && pending.steps.was_brief && losses >= LOSSES_BEFORE_ALONE {
+                true => Box::pin(self.while_open(open, self.gate.admit_alone(&open.session, &open.user))).await?,
+                false => None,
+            };
+            let transaction = pending.progress.transaction.as_ref().filter(|_| !open.ended.initialized());
+            let Some(clearance) = self.gate.clear(&open.user, transaction, is_first_pass, &mut permit).await else {
+                return Ok((None, pending));
+            };
+            let long_commit = if is_long { Some(self.gate.admit_long_commit(&open.user).await) } else { None };
+            (pending.progress.has_asked, is_first_pass) = (true, false);
+            pending = self.prepare(pending, &mut permit).await;
+            let runs_alone = place_alone.is_some();
             let enough_for_room = self.host.now() - asked >= ROOM_WAIT_MAX;
             let (this, waited) =
                 (self.clone(), Waited { to_be_long: is_long, enough_for_room, for_turn: held_back.take() });
@@ -129,16 +142,18 @@ impl Coordinator {
             } else {
                 self.pipeline.submit(run_pass).await?
             };
-            drop((permit.take(), long_commit));
+            drop((permit.take(), place_alone, clearance, long_commit));
             match pass {
-                PassResult::Decided(decision) => return Ok((decision, pending)),
+                PassResult::Decided(decision) => return Ok((Some(decision), pending)),
                 PassResult::Waits(Wait::Long | Wait::Staging) => is_long = true,
                 PassResult::Waits(Wait::Room) => self.host.sleep(ROOM_LOOK_GAP).await,
                 PassResult::Waits(Wait::Lease(claim)) => {
-                    self.unless_deposed(claim.files_are_free()).await?;
+                    self.while_open(&pending.open, claim.files_are_free()).await?;
                     claims.push(claim);
                 }
-                PassResult::Waits(Wait::Turn(place)) => held_back.insert(place).turn_is_over().await,
+                PassResult::Waits(Wait::Turn(place)) => {
+                    self.while_open(&pending.open, held_back.insert(place).turn_is_over()).await?;
+                }
                 PassResult::Lost => {
                     losses += 1;
                     if !pending.steps.was_brief {
@@ -153,9 +168,26 @@ impl Coordinator {
         }
     }
 
+    /// Every wait of a transaction for another client goes through here. It gives nothing if the transaction ends first.
+    pub(super) async fn while_open<T>(
+        &self,
+        open: &OpenTxn,
+        waiting: impl Future<Output = T>,
+    ) -> Result<Option<T>, Deposed> {
+        tokio::select! {
+            biased;
+            _ = open.ended.wait() => Ok(None),
+            waited = waiting => Ok(Some(waited)),
+            _ = self.leadership.deposed() => Err(Deposed),
+        }
+    }
+
     /// Runs inside the sequencer. Returns nothing if the commit can be decided now.
     fn next_wait(&self, draft: &mut Draft, pending: &mut PendingCommit, waited: &Waited) -> Option<Wait> {
         let (open, transaction) = (&pending.open, pending.progress.transaction.as_mut()?);
+        if open.ended.initialized() {
+            return None;
+        }
         if !waited.to_be_long && transaction.has_writes() && draft.would_take_long(transaction) {
             return Some(Wait::Long);
         }
@@ -224,8 +256,11 @@ impl Coordinator {
         let Some(queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
         // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
         let claim = self.file_leases.claim(losses.files.iter().copied(), Some(client), None);
-        self.unless_deposed(claim.files_are_free()).await?;
-        let Ok(head_of_queue) = self.host.timeout(turn_max, queue.lock_owned()).await else { return Ok(None) };
+        let queueing = async {
+            claim.files_are_free().await;
+            self.host.timeout(turn_max, queue.lock_owned()).await
+        };
+        let Some(Ok(head_of_queue)) = self.while_open(holder, queueing).await? else { return Ok(None) };
         let Some(gate) = self.turns.reserve(holder.id, user, losses) else { return Ok(None) };
 
         let (this, (turn, ended)) = (self.clone(), Turn::new());

@@ -97,7 +97,20 @@ pub struct ExtentRun {
     short_bytes: u32,
 }
 
+/// About how many more bytes of rows there are once `added` extents take the place of those that were written at these
+/// positions. One that a `pinned` snapshot sees stays, and gains a row that says that it is gone.
+pub(super) fn growth_bytes(added: usize, replaced: impl Iterator<Item = Position>, pinned: Option<Position>) -> usize {
+    const EXTENT_ROW_BYTES: usize = 64;
+    let change: isize = replaced.map(|written| if Some(written) <= pinned { 1 } else { -1 }).sum();
+    added.saturating_add_signed(change) * EXTENT_ROW_BYTES
+}
+
 impl ExtentRun {
+    /// About how many more bytes of rows there are once it is one extent, if the newest snapshot is `pinned` there.
+    pub fn growth_bytes(&self, pinned: Option<Position>) -> usize {
+        growth_bytes(1, self.rows.iter().map(|row| row.version), pinned)
+    }
+
     pub fn file(&self) -> InodeId {
         self.file
     }

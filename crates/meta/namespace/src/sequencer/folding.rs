@@ -28,7 +28,7 @@ use crate::rows::view::ReadView;
 use crate::rows::{Inode, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
-use crate::sequencer::compaction::{ExtentRun, FILLED_HOLE_BYTES_MAX, Holes, UNSHARED_BYTES_PER_PIECE_MAX};
+use crate::sequencer::compaction::{ExtentRun, FILLED_HOLE_BYTES_MAX, Holes, UNSHARED_BYTES_PER_PIECE_MAX, growth_bytes};
 
 /// A step gathers at most this many times as many pieces as it may write rows. That bounds the order to the datanodes.
 const GATHERED_WINDOWS_MAX: usize = 64;
@@ -36,8 +36,6 @@ const GATHERED_WINDOWS_MAX: usize = 64;
 const GATHERED_PIECE_BYTES_MAX: u64 = 4 << 10;
 /// Each block that is read from needs a ticket in the order.
 const GATHERED_BLOCKS_MAX: usize = 4096;
-/// About what an extent adds to a batch.
-const EXTENT_ROW_BYTES: usize = 64;
 
 /// A file that has patches.
 #[derive(Clone, Copy, Debug)]
@@ -84,9 +82,9 @@ impl FoldStep {
         self.swept_to == u64::MAX
     }
 
-    /// About how many more bytes of rows the file has afterwards.
-    pub fn growth_bytes(&self) -> usize {
-        (self.added.len() + self.cleared.len()).saturating_sub(self.replaced.len()) * EXTENT_ROW_BYTES
+    /// About how many more bytes of rows there are afterwards, if the newest snapshot is `pinned` there.
+    pub fn growth_bytes(&self, pinned: Option<Position>) -> usize {
+        growth_bytes(self.added.len() + self.cleared.len(), self.replaced.iter().map(|it| it.written), pinned)
     }
 
     /// Adds `range` to what is cleared, but stops early rather than replace more than about `rows` extents. Returns how far it got.
