@@ -5,6 +5,7 @@
 
 mod clones;
 mod crowds;
+mod enrolments;
 pub(crate) mod failovers;
 mod folding;
 mod full_disks;

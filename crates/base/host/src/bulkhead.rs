@@ -93,7 +93,11 @@ impl Runtime for Walled {
     }
 
     fn vital(&self) -> Option<Host> {
-        Some(Host::new(Arc::new(Self { outer: self.outer.vital(), threads: None, why_halted: self.why_halted.clone() })))
+        Some(Host::new(Arc::new(Self {
+            outer: self.outer.vital(),
+            threads: None,
+            why_halted: self.why_halted.clone(),
+        })))
     }
 
     fn random(&self) -> u64 {

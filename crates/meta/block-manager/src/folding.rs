@@ -5,16 +5,15 @@
 //! This pass is apart from compaction, which may take hours, and it needs no datanode: a gathering that fails or is late is done
 //! without, and the rounds go on beside a file that is slow.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use futures::channel::{mpsc, oneshot};
-use futures::future::{BoxFuture, join};
 use futures::stream::{self, StreamExt};
+use pactfs_host::Task;
 use pactfs_namespace::{FoldStep, Gathering, PatchedFile};
 use pactfs_types::{InodeId, Position};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 
 use crate::compaction::{BUSY_SHARE, Compactor};
 
@@ -26,19 +25,15 @@ const PATIENT_ROUNDS: usize = 12;
 
 /// The folds that have begun. They may outlast their round.
 struct UnderWay {
-    files: Arc<Mutex<BTreeSet<InodeId>>>,
+    /// Each with its task, and with what tells whether that has ended.
+    folds: Mutex<BTreeMap<InodeId, (Task, Arc<SetOnce<()>>)>>,
     room: Arc<Semaphore>,
-    folds: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
 }
 
 impl Compactor {
     pub async fn fold_forever(self: Arc<Self>) {
-        let ((folds, begun), room) = (mpsc::unbounded(), Arc::new(Semaphore::new(FILES_AT_ONCE + SLOW_FILES_MAX)));
-        let under_way = UnderWay { files: Arc::default(), room, folds };
-        join(self.run_rounds(&under_way), begun.for_each_concurrent(None, |fold| fold)).await;
-    }
-
-    async fn run_rounds(self: &Arc<Self>, under_way: &UnderWay) {
+        let room = Arc::new(Semaphore::new(FILES_AT_ONCE + SLOW_FILES_MAX));
+        let under_way = &UnderWay { folds: Mutex::default(), room };
         let (context, gap) = (&self.context, self.context.config.compaction_gap);
         let mut rounds = VecDeque::from([Position(0); PATIENT_ROUNDS]);
         loop {
@@ -72,17 +67,19 @@ impl Compactor {
 
     /// Returns when the fold has ended, or has turned out to be slow.
     async fn start_fold(self: &Arc<Self>, under_way: &UnderWay, file: PatchedFile, may_wait: bool) {
-        if !under_way.files.lock().insert(file.file) {
+        under_way.folds.lock().retain(|_, (_, ended)| !ended.initialized());
+        if under_way.folds.lock().contains_key(&file.file) {
             return;
         }
-        let room = under_way.room.clone().acquire_owned().await;
-        let (this, files, (running, ended)) = (self.clone(), under_way.files.clone(), oneshot::channel::<()>());
-        _ = under_way.folds.unbounded_send(Box::pin(async move {
+        let (room, ended) = (under_way.room.clone().acquire_owned().await, Arc::new(SetOnce::new()));
+        let (this, end) = (self.clone(), ended.clone());
+        let task = self.context.host.spawn(async move {
             this.fold_file(file, may_wait).await;
-            files.lock().remove(&file.file);
-            drop((room, running));
-        }));
-        _ = self.context.host.timeout(self.context.config.compaction_gap, ended).await;
+            drop(room);
+            _ = end.set(());
+        });
+        under_way.folds.lock().insert(file.file, (task, ended.clone()));
+        _ = self.context.host.timeout(self.context.config.compaction_gap, ended.wait()).await;
     }
 
     /// If a step fails, a later round goes on from there.

@@ -21,7 +21,7 @@ fn with_one_task(knobs: &mut Knobs) {
 }
 
 /// It outlasts the time that the cluster takes to notice a full disk.
-fn with_one_long_task(knobs: &mut Knobs) {
+pub(super) fn with_one_long_task(knobs: &mut Knobs) {
     with_one_task(knobs);
     knobs.jobs[0].map_habits.takes_ms_max = 16_000;
 }

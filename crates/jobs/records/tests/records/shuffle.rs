@@ -269,3 +269,17 @@ fn the_exact_bytes_of_a_range_are_found_with_a_few_small_reads() {
         }
     }
 }
+
+#[test]
+fn a_sample_keeps_to_its_budget_though_a_few_long_lines_hold_most_bytes() {
+    let mut sorter = Sorter::new(Partitioning::Range { parts: 200 }, budget(64 << 20));
+    (0..20_000).for_each(|nth| sorter.push(format!("b{nth:05}{:095}\n", 0).as_bytes()).unwrap());
+    (0..60).for_each(|nth| sorter.push(format!("{nth:03000}{:027000}\n", 0).as_bytes()).unwrap());
+    let index = sorter.finish(&mut Vec::new()).unwrap();
+    for (maps, bytes_max) in [(1, 96 << 10), (1_000_000, 67)] {
+        for map in 0..maps.min(20) {
+            let bytes = index.sample(map, maps, 200).bytes();
+            assert!((1..=bytes_max).contains(&bytes), "{bytes} bytes for one of {maps} maps");
+        }
+    }
+}

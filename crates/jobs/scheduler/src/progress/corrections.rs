@@ -19,7 +19,8 @@ impl JobProgress {
         let latest = self.latest_shown();
         let maps = (0..self.task_count(Stage::Map)).map(TaskId::map);
         let unshown = maps.filter(|&map| self.winner(map).is_some_and(|id| !self.shown_committed.contains(&(map, id))));
-        let discarded = self.shown_committed.iter().filter(|&&(task, id)| self.winner(task).unwrap_or(latest[&task]) != id);
+        let discarded =
+            self.shown_committed.iter().filter(|&&(task, id)| self.winner(task).unwrap_or(latest[&task]) != id);
         unshown.chain(discarded.map(|&(task, _)| task)).collect()
     }
 

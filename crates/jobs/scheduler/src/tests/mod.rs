@@ -6,6 +6,7 @@ mod crews;
 mod interleavings;
 mod lost_runs;
 mod packing;
+mod precautions;
 mod pushing;
 mod queues;
 mod random;

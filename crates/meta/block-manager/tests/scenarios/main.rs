@@ -7,6 +7,7 @@ mod last_machine;
 mod log;
 mod maintenance;
 mod operators;
+mod restoring;
 mod rig;
 mod rot;
 mod spread;

@@ -175,7 +175,9 @@ impl Coordinator {
         join_all(overdue.chunks(self.config.upkeep_rows).map(|page| {
             let page = page.to_vec();
             tracing::info!(leases = page.len(), client = %page[0].0.client, "leases on open files are broken");
-            self.change(move |this, draft| page.into_iter().for_each(|(it, opener)| this.file_leases.end(draft, it, opener)))
+            self.change(move |this, draft| {
+                page.into_iter().for_each(|(it, opener)| this.file_leases.end(draft, it, opener))
+            })
         }))
         .await;
     }

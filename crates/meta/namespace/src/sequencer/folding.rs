@@ -28,7 +28,9 @@ use crate::rows::view::ReadView;
 use crate::rows::{Inode, size_key};
 use crate::sequencer::Draft;
 use crate::sequencer::blocks::{NewBlock, References};
-use crate::sequencer::compaction::{ExtentRun, FILLED_HOLE_BYTES_MAX, Holes, UNSHARED_BYTES_PER_PIECE_MAX, growth_bytes};
+use crate::sequencer::compaction::{
+    ExtentRun, FILLED_HOLE_BYTES_MAX, Holes, UNSHARED_BYTES_PER_PIECE_MAX, growth_bytes,
+};
 
 /// A step gathers at most this many times as many pieces as it may write rows. That bounds the order to the datanodes.
 const GATHERED_WINDOWS_MAX: usize = 64;

@@ -1,10 +1,10 @@
 //! Which blocks are to be coded, and what their rows say of their safety.
 
-use pactfs_namespace::{Block, ListedFragment};
+use pactfs_namespace::{Block, Holes, ListedFragment};
 use pactfs_types::coding::Coding;
-use pactfs_types::{BlockId, CopyId, Format};
+use pactfs_types::{BlockId, CopyId, Format, Position};
 
-use crate::harness::{Action, datanode};
+use crate::harness::{Action, BLOCK_BYTES, datanode};
 use crate::script::{Script, parse};
 
 fn only_block(script: &mut Script) -> (BlockId, Block) {
@@ -47,6 +47,48 @@ fn a_small_block_is_not_coded() {
     script.fs.draft().coded_bytes_min = 5;
     assert_eq!(is_due(script.play("now coding / 0 \n now put /f abcd")), None);
     assert_eq!(is_due(script.play("now put /f abcde")), Some(true));
+}
+
+#[test]
+fn a_new_file_of_short_blocks_is_queued_to_have_them_joined() {
+    let (mut script, short) = (Script::new(), "x".repeat(100 << 10));
+    script.fs.draft().coded_bytes_min = BLOCK_BYTES / 4;
+    script.play("now coding / 0");
+    (0..4).for_each(|_| _ = script.play(&format!("t append /f {short}")));
+    assert_eq!(script.play("t commit").fs.view().fragmented_files(None).count(), 1);
+}
+
+#[test]
+fn a_file_stays_queued_if_compaction_leaves_it_blocks_that_are_still_short() {
+    let mut script = Script::new();
+    script.fs.draft().coded_bytes_min = BLOCK_BYTES / 4;
+    script.play("now coding / 0").play(&"now append /f ab\n".repeat(40));
+    let queued = script.fs.view().fragmented_files(None).next().unwrap();
+    let run = script.fs.view().plan_compaction(queued.file, 0, BLOCK_BYTES, Holes::Keep).run.unwrap();
+    assert!(script.fs.compact(&run, Position::NEWEST));
+    script.fs.draft().dequeue_fragmented(&queued);
+    assert_eq!(script.tidy().fs.view().fragmented_files(None).count(), 1);
+}
+
+#[test]
+fn a_file_with_no_policy_is_not_relinked_to_its_clones_coded_block() {
+    let mut script = Script::new();
+    script.play(&"now append /log ab\n".repeat(40)).play("now cp /log /copy \n now coding /copy 0").tidy();
+    let [log, copy] = ["/log", "/copy"].map(|path| script.fs.inode(path));
+    let run_of =
+        |script: &Script, file| script.fs.view().plan_compaction(file, 0, BLOCK_BYTES, Holes::Keep).run.unwrap();
+    let run = run_of(&script, copy);
+    assert!(script.fs.compact(&run, Position::NEWEST));
+    let (twin, _) = script.tidy().fs.view().blocks(None).find(|(_, block)| block.bytes == 80).unwrap();
+    for number in 0..12 {
+        let fragment = ListedFragment { number, datanode: datanode(100 + u32::from(number)), nonce: 0 };
+        script.fs.draft().add_fragment(twin, fragment);
+    }
+    script.fs.draft().record_proof(twin, &Default::default());
+    let (run, twins) = (run_of(script.tidy(), log), Vec::from_iter((0..40).map(|nth| Some((twin, 2 * nth)))));
+    assert!(!script.fs.draft().relink(&run, &twins, Position::NEWEST));
+    let run = run_of(script.play("now coding /log 0").tidy(), log);
+    assert!(script.fs.draft().relink(&run, &twins, Position::NEWEST));
 }
 
 #[test]

@@ -240,3 +240,15 @@ fn a_jobs_pin_counts_against_its_user_only_for_the_files_that_it_keeps() {
     run(&mut script, Op::NarrowPin { name: "job".into(), files: FileRanges::covering([input]) });
     assert_eq!(hoard(&script), 2);
 }
+
+#[test]
+fn one_user_cannot_take_everybodys_snapshots() {
+    let mut script = crate::script::Script::new();
+    let make = |user: &str, numbers: std::ops::Range<u32>| {
+        format!("now/{user} {}", Vec::from_iter(numbers.map(|nth| format!("snapshot {user}{nth}"))).join("; "))
+    };
+    (0..10).for_each(|nth| _ = script.play(&make("ann", nth * 1000..(nth + 1) * 1000)));
+    script.play("now/ann snapshot more => no_space").play(&make("bob", 0..500));
+    script.fs.fail_over();
+    script.play(&(make("bob", 500..600) + " => no_space")).play(&make("cy", 0..100));
+}

@@ -17,6 +17,7 @@ mod endings;
 mod fitting;
 mod formats;
 mod full_disks;
+mod giving_way;
 mod grouping;
 mod identity;
 mod inputs;

@@ -101,3 +101,25 @@ fn a_worker_that_reaches_the_new_scheduler_after_its_job_has_ended_still_adds_it
     logs.sort_unstable();
     assert_eq!(logs, ["log 0\n", "log 1\n"]);
 }
+
+#[test]
+fn a_job_that_fails_after_falling_back_shows_no_task_with_two_commits() {
+    let rig = Rig::without_accounts(1, 1);
+    rig.put("/in", "x\n");
+    rig.arm("third-reduce");
+    // The map prints something else each time. The third reduce to start is held, and the sixth fails.
+    let stages = format!(
+        "duplicates = false\nmax_attempts = 1\nmap.command = 'seq -f key%g-$$ 20'\nreduce.tasks = 3
+        reduce.command = '''{FAILPOINT}; cat >/dev/null; n=0; until mkdir $LOCAL/reduce$n 2>/dev/null; do n=$((n + 1)); done
+        [ $n != 2 ] || failpoint third-reduce; [ $n != 5 ]'''"
+    );
+    rig.sh(&format!("pactfs job submit {}", rig.spec("job", "/in", &stages)));
+    rig.reach("third-reduce");
+    let commits = || Vec::from_iter(rig.attempts("job").into_iter().filter(|it| it.outcome == Committed));
+    wait_for("three commits", || (commits().len() == 3).then_some(()));
+    rig.kill("worker1").unwrap();
+    rig.restart("worker1");
+    rig.refused("pactfs job wait job");
+    let tasks = Vec::from_iter(commits().iter().map(|it| (it.stage, it.task)));
+    assert!(tasks.iter().all(|task| tasks.iter().filter(|other| *other == task).count() == 1), "{tasks:?}");
+}
