@@ -17,6 +17,7 @@ mod maps;
 mod member_reads;
 mod memory;
 mod open_files;
+mod partial_cuts;
 mod preemption;
 mod prefetching;
 pub(crate) mod repair;

@@ -429,3 +429,26 @@ fn count_down(counts: &mut FxHashMap<RowHash, u32>, row: RowHash) {
         counts.remove(&row);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pactfs_types::{Identity, Role};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_holder_that_acknowledges_no_recalls_is_made_to_start_afresh() {
+        let (table, listings, released) = Default::default();
+        let leases = FolderLeases { host: Host::current(), table, listings, released };
+        let key = Bearer::of(&Identity::new(Role::User, "ann"));
+        let (holder, now) = (leases.enrol(key).unwrap(), leases.host.now());
+        let recalled = (0..1 << 17).take_while(|_| leases.knows(holder, key)).inspect(|nth| {
+            let (rows, since, folder, holders) = ([RowHash::of(nth)].into(), Position(0), Default::default(), Default::default());
+            let table = &mut *leases.table.lock();
+            let lease = table.add_lease(Lease { rows, since, folder, quiet_at: now, holders, recalled_until: None });
+            table.hold(holder, lease);
+            table.recall(lease, now);
+        });
+        assert_eq!(recalled.count(), (1 << 16) + 1);
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::{join, join_all};
 use pactfs_client::{Client, Options, Transaction};
-use pactfs_types::coordinator::FileLease;
+use pactfs_types::coordinator::{FileLease, Standing};
 use pactfs_types::{ErrorKind, Identity, Role};
 
 use crate::knobs::Knobs;
@@ -38,6 +38,12 @@ async fn make_files(client: &Client, files: &[&str]) {
 async fn try_to_lease(client: &Client, file: &str) -> Option<FileLease> {
     let inode = client.stat(&path(file)).await.unwrap().inode;
     client.take_lease(&path(file), inode, SECOND).await.ok()?.ok()
+}
+
+/// The first answer tells of any recall since the last.
+async fn is_wanted(holder: &Client, lease: FileLease) -> bool {
+    holder.tend_leases(vec![lease], Vec::new()).await.unwrap();
+    holder.tend_leases(vec![lease], Vec::new()).await.unwrap() != [Standing::Held]
 }
 
 async fn patch(txn: &Transaction, file: &str) {
@@ -75,13 +81,14 @@ fn a_commit_that_is_aborted_as_it_waits_for_a_lease_gives_up_its_claims() {
     play_adjusted(4, tiny_permits, |world| async move {
         let [busy, other, writer] = [(); 3].map(|()| world.client(Role::User));
         make_files(&busy, &["/busy", "/other"]).await;
-        try_to_lease(&busy, "/busy").await.unwrap();
+        let lease = try_to_lease(&busy, "/busy").await.unwrap();
         let waiting = patching(&other, &["/busy", "/other"]).await;
         let aborting = async {
             world.host.sleep(SECOND).await;
             assert!(try_to_lease(&writer, "/other").await.is_none());
             writer.abort(waiting.id()).await.unwrap();
             assert!(try_to_lease(&writer, "/other").await.is_some());
+            assert!(!is_wanted(&busy, lease).await);
         };
         assert_eq!(join(waiting.commit(), aborting).await.0.unwrap_err().kind, ErrorKind::Expired);
     });
@@ -107,6 +114,29 @@ fn so_does_one_whose_client_has_died() {
             }
         }
         assert!(try_to_lease(&writer, "/other").await.is_some());
+        assert!(!is_wanted(&busy, lease).await);
+    });
+}
+
+/// As a program does that has locked a database, and must write its journal before it lets go.
+#[test]
+fn a_commit_that_waits_long_for_one_lease_lets_its_holder_have_another() {
+    play_adjusted(4, tiny_permits, |world| async move {
+        let (mount, other) = (world.client(Role::User), world.client(Role::User));
+        make_files(&mount, &["/database", "/journal"]).await;
+        let locked = try_to_lease(&mount, "/database").await.unwrap();
+        let waiting = patching(&other, &["/database", "/journal"]).await;
+        let finishing = async {
+            world.host.sleep(SECOND).await;
+            let journal = loop {
+                if let Some(lease) = try_to_lease(&mount, "/journal").await {
+                    break lease;
+                }
+            };
+            assert!(is_wanted(&mount, locked).await);
+            mount.tend_leases(Vec::new(), vec![locked, journal]).await.unwrap();
+        };
+        join(waiting.commit(), finishing).await.0.unwrap();
     });
 }
 

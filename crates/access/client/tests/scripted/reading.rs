@@ -203,6 +203,15 @@ async fn standing_connections_are_opened_before_any_read_and_no_more_than_were_a
 }
 
 #[tokio::test]
+async fn a_machine_with_many_disks_gets_only_a_few_standing_connections() {
+    let stage = Stage::new("aaaaaaaaaaaab", Options { near: Some("nowhere".into()), ..patient() });
+    let _keeping = stage.client.keep_connections(1024);
+    stage.until(|world| world.lists_fetched >= 2 && world.disks.iter().filter(|it| it.probes > 0).count() >= 5).await;
+    let probed = Vec::from_iter(stage.world().disks.iter().map(|disk| disk.probes > 0));
+    assert_eq!((probed.iter().filter(|&&it| it).count(), probed[12]), (5, true));
+}
+
+#[tokio::test]
 async fn standing_connections_grow_no_more_when_the_list_of_datanodes_changes() {
     let stage = Stage::new("abcdef", Options { near: Some("nowhere".into()), ..patient() });
     let probed = |disks: &[crate::stage::Disk]| disks.iter().filter(|disk| disk.probes > 0).count();

@@ -184,3 +184,20 @@ async fn they_shed_no_more_than_their_budget() {
     rig.rounds(500).await;
     assert!(rig.fetched.len() <= 3, "{:?}", rig.fetched);
 }
+
+#[tokio::test]
+async fn room_counts_only_where_blocks_can_have_it() {
+    let mut rig = Rig::finalized("a@r/a b@r/b c@r/c d@r/d", |_| ()).await;
+    rig.set_disk_blocks("a b c", 10);
+    rig.set_disk_blocks("d", 1000);
+    let free_blocks = |rig: &Rig| {
+        let spaces = [rig.block_manager.space_with_absent().unwrap().0, rig.block_manager.space_and_room_to_return().unwrap().0];
+        spaces.map(|space| space.free_bytes / u64::from(crate::datanode::BLOCK_BYTES))
+    };
+    rig.rounds(5).await;
+    // Each block on the large one needs a copy on another.
+    assert_eq!(free_blocks(&rig), [60; 2]);
+    rig.ask(Request::Drain(name("d"))).await.unwrap();
+    rig.rounds(5).await;
+    assert_eq!(free_blocks(&rig), [30; 2]);
+}
