@@ -78,7 +78,7 @@ fn a_slow_gathering_holds_up_no_other_file_and_is_done_without_in_the_end() {
         let client = world.client(Role::User);
         client.put(&path("/other"), vec![0; FILE_BYTES].into()).await.unwrap();
         let content = patch_densely(&client).await;
-        let slow = [0, 1, 2, 3, 4].map(|datanode| delay_calls_to(&world, datanode, 3 * SECOND));
+        let slow = [0, 1, 2, 3, 4].map(|datanode| delay_calls_to(&world, datanode, SECOND));
         world.host.sleep(3 * GAP).await;
         write_bytes(&client, "/other", (0..1000).step_by(100)).await;
         assert_eq!(patched_files(&world), 2);
