@@ -104,7 +104,12 @@ impl SchedulerLink {
 
     /// Enrols a worker with the active scheduler, and opens its stream. After a failure, try again with a new [`Enrol`].
     pub async fn enrol(&self, enrol: Enrol) -> Option<WorkerStream> {
-        let answer = self.call(&Request::Enrol(enrol), Bytes::new(), 4 * SILENCE_MAX).await;
+        let mut request = Request::Enrol(enrol);
+        let mut answer = self.call(&request, Bytes::new(), 4 * SILENCE_MAX).await;
+        if let (Ok(Response::NameTakenBy(process)), Request::Enrol(enrol)) = (&answer, &mut request) {
+            enrol.replaces = Some(*process);
+            answer = self.call(&request, Bytes::new(), 4 * SILENCE_MAX).await;
+        }
         if let Ok(Response::Enrolled { enrolment, heartbeat_gap }) = answer {
             let addr = self.channels[self.favourite.load(Ordering::Relaxed)].addr();
             if let Ok(stream) = Stream::dial(&self.host, &*self.network, addr, Role::Scheduler).await {

@@ -276,6 +276,9 @@ pub enum Response {
     Script(ScriptResponse),
     /// Since format 4.
     Origin(Origin),
+    /// Another process is enrolled under that name. Enrol again, and say that this one [replaces](Enrol::replaces) it.
+    /// Since format 9.
+    NameTakenBy(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -317,6 +320,10 @@ pub struct Enrol {
     pub scripts: Option<Vec<ScriptUpdate>>,
     #[serde(with = "Since::<4>")]
     pub counted: Counted,
+    /// The [process](EnrolId::process) whose place it takes, as in a compare-and-swap. The network may deliver a request long
+    /// after its process has died, but that cannot have known its successor.
+    #[serde(with = "Since::<9>")]
+    pub replaces: Option<u64>,
 }
 
 /// A line of a timeline, which the attempt's worker keeps in case the scheduler dies before it has saved it.

@@ -24,6 +24,30 @@ use pactfs_types::NodeName;
 const FAILURES_MAX: u32 = 2;
 /// A holder that has not reported by then is told again to save, since its report may have gone to a deposed scheduler.
 const SAVING_PATIENCE: Duration = Duration::from_secs(10);
+/// A holder that has found no room for so many detours is taken to be out of reach. That takes about a minute.
+const DETOURS_REFUSED_MAX: u32 = 6;
+
+/// Why runs are to be saved, which decides what it means if that fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SavingNeed {
+    /// Nobody waits for it. The holder goes on serving the runs, so a failure loses nothing.
+    Precaution,
+    /// A reduce wants to go round a holder, which may only be slow.
+    Detour,
+    /// The job or a drain cannot go on without it.
+    Required,
+}
+
+impl SavingNeed {
+    /// Each try may upload all of a holder's runs.
+    fn pause_after_failure(self) -> Duration {
+        match self {
+            Self::Precaution => Duration::from_secs(120),
+            Self::Detour => SAVING_PATIENCE,
+            Self::Required => Duration::ZERO,
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct MapOutputTracker {
@@ -39,7 +63,9 @@ pub(crate) struct MapOutputTracker {
     orphans: BTreeSet<u32>,
     addrs: BTreeMap<NodeName, Arc<str>>,
     /// The holders that have been told to save and have yet to report, with when they were told.
-    saving: BTreeMap<NodeName, Instant>,
+    saving: BTreeMap<NodeName, (Instant, SavingNeed)>,
+    /// Those whose last try failed, with when it did, and how many detours have failed in a row.
+    failed_savers: BTreeMap<NodeName, (Instant, u32)>,
     /// The keys of each reduce. They are known once the map stage is sealed.
     partitions: Option<Arc<[Partition]>>,
     /// What reduces are told, until something changes.
@@ -118,6 +144,7 @@ impl MapOutputTracker {
     /// Returns the runs that it held, if there were any.
     pub fn strike_off(&mut self, holder: NodeName) -> Option<Vec<(u32, Arc<Win>)>> {
         self.saving.remove(&holder);
+        self.failed_savers.remove(&holder);
         self.addrs.remove(&holder)?;
         let held = self.copies().filter(|&(other, ..)| other == holder).map(|(_, map, win)| (map, win.clone()));
         let held = Vec::from_iter(held);
@@ -139,8 +166,24 @@ impl MapOutputTracker {
         self.runs.entry(map).and_modify(|run| run.recomputed = true);
     }
 
+    /// Strikes the holder off, if the job cannot go on with its runs where they are.
+    pub fn note_failed_saving(&mut self, holder: NodeName, lacked_room: bool, now: Instant) {
+        let need = self.saving.remove(&holder).map_or(SavingNeed::Precaution, |(_, need)| need);
+        let (failed_at, detours) = self.failed_savers.entry(holder).or_default();
+        (*failed_at, *detours) = (now, *detours + u32::from(need == SavingNeed::Detour));
+        let is_lost = match need {
+            SavingNeed::Precaution => false,
+            SavingNeed::Detour => !lacked_room || *detours >= DETOURS_REFUSED_MAX,
+            SavingNeed::Required => true,
+        };
+        if is_lost {
+            self.strike_off(holder);
+        }
+    }
+
     pub fn note_saved(&mut self, holder: NodeName, saved: &[RunId]) {
         self.saving.remove(&holder);
+        self.failed_savers.remove(&holder);
         for id in saved {
             let Some(run) = self.runs.get(&id.map) else { continue };
             if self.is_sealed() {
@@ -217,19 +260,27 @@ impl MapOutputTracker {
     }
 
     /// Returns who must now be told to save what, so that these maps' runs, or all, are saved.
-    pub fn begin_saving(&mut self, maps: Option<&[u32]>, now: Instant) -> BTreeMap<NodeName, Vec<RunId>> {
+    pub fn begin_saving(
+        &mut self,
+        maps: Option<&[u32]>,
+        need: SavingNeed,
+        now: Instant,
+    ) -> BTreeMap<NodeName, Vec<RunId>> {
         let mut orders = BTreeMap::<NodeName, Vec<RunId>>::new();
         let maps: Vec<u32> = match maps {
             Some(maps) => maps.iter().copied().filter(|map| self.unsaved.contains(map)).collect(),
             None => self.unsaved.iter().copied().collect(),
         };
-        let is_untold = |holder: &NodeName| self.saving.get(holder).is_none_or(|&told| now - told >= SAVING_PATIENCE);
+        let is_untold = |holder: &NodeName| {
+            self.saving.get(holder).is_none_or(|&(told, _)| now - told >= SAVING_PATIENCE)
+                && self.failed_savers.get(holder).is_none_or(|&(failed, _)| now - failed >= need.pause_after_failure())
+        };
         for (map, run) in maps.into_iter().map(|map| (map, &self.runs[&map])) {
             if let Some((holder, id)) = run.holder().filter(is_untold).zip(run.win().and_then(|win| win.run_id(map))) {
                 orders.entry(holder).or_default().push(id);
             }
         }
-        self.saving.extend(orders.keys().map(|&holder| (holder, now)));
+        self.saving.extend(orders.keys().map(|&holder| (holder, (now, need))));
         orders
     }
 

@@ -103,7 +103,7 @@ impl Detours {
     }
 
     /// It waits for as long as there is no scheduler, since the reduce may hold hours of work.
-    async fn await_saving(&self, job: &Job, maps: Option<Vec<u32>>) -> bool {
+    pub async fn await_saving(&self, job: &Job, maps: Option<Vec<u32>>) -> bool {
         let (request, mut gap) =
             (Request::WantSaved { job: job.id, generation: job.generation, maps }, ASKING_BACKOFF.first);
         loop {

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pactfs_client::Client;
 use pactfs_host::{Host, Task};
 use pactfs_job_api::failpoint::failpoint;
-use pactfs_job_api::job::Job;
-use pactfs_job_api::runs::{Generation, Routes, RunId};
+use pactfs_job_api::job::{Job, TaskId};
+use pactfs_job_api::runs::{Generation, Routes, RunId, Saving};
 use pactfs_job_api::win::Win;
 use pactfs_records::{Partition, RunIndex};
 use pactfs_types::{ErrorKind, NodeName};
@@ -57,6 +57,12 @@ struct HeldRun {
     run: Arc<Run>,
     /// The generation in which it has been saved. Locked by whoever is saving it.
     saved_in: Arc<tokio::sync::Mutex<Option<Generation>>>,
+}
+
+impl HeldRun {
+    fn is_saved(&self) -> bool {
+        self.win.is_recorded() || self.saved_in.try_lock().is_ok_and(|it| it.is_some())
+    }
 }
 
 enum LocatedRun {
@@ -159,10 +165,18 @@ impl JobRuns {
     pub async fn save(&self, job: &Job, runs: &[RunId]) -> Result<(), String> {
         failpoint("told-to-save").await;
         let save = async |id: RunId| {
-            let HeldRun { win, run, saved_in } = self.entry(id)?;
+            let HeldRun { win, run, saved_in } = match self.entry(id) {
+                Ok(held) => held,
+                // It has been saved, and has then given way to tasks.
+                Err(_) if self.client().exists(&job.win(TaskId::map(id.map))).await == Ok(true) => return Ok(()),
+                Err(why) => return Err(why),
+            };
             let mut saved_in = saved_in.lock().await;
             if *saved_in != Some(job.generation) {
-                save_run(&self.host, &self.client(), job, id, &win, &run).await.map_err(|error| error.to_string())?;
+                save_run(&self.host, &self.client(), job, id, &win, &run).await.map_err(|error| match error.kind {
+                    ErrorKind::NoSpace => format!("{}: {error}", Saving::NO_ROOM),
+                    _ => error.to_string(),
+                })?;
                 *saved_in = Some(job.generation);
             }
             Ok(())
@@ -217,8 +231,24 @@ impl JobRuns {
     }
 
     pub fn has_unsaved(&self) -> bool {
-        let is_saved = |held: &HeldRun| held.win.is_recorded() || held.saved_in.try_lock().is_ok_and(|it| it.is_some());
-        !self.entries.lock().values().all(is_saved)
+        !self.entries.lock().values().all(HeldRun::is_saved)
+    }
+
+    /// Removes the files of the runs that are saved, which are read from the filesystem from now on. Returns whether there were
+    /// any, and the runs that still have files.
+    pub async fn drop_saved_files(&self) -> (bool, Vec<RunId>) {
+        let (dropped, mut left) = {
+            let mut entries = self.entries.lock();
+            let dropped = Vec::from_iter(entries.extract_if(|_, held| !held.run.is_in_memory() && held.is_saved()));
+            (dropped, Vec::from_iter(entries.iter().filter(|(_, held)| !held.run.is_in_memory()).map(|(&id, _)| id)))
+        };
+        left.sort_unstable_by_key(|run| (run.map, run.fingerprint));
+        let has_dropped = !dropped.is_empty();
+        if has_dropped {
+            self.stop_pushing();
+            self.host.blocking(move || drop(dropped)).await;
+        }
+        (has_dropped, left)
     }
 
     fn entry(&self, id: RunId) -> Result<HeldRun, String> {

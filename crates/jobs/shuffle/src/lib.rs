@@ -4,7 +4,8 @@
 //! A map's sorted output is its *run*. The worker that made it, its *holder*, keeps it in memory or in a local file
 //! that is never synced, and reduces fetch it from there. A run may be *saved* as well, as the content of its map's
 //! "won" record in the filesystem, where it cannot be lost. A map that changed anything saves its run when it
-//! commits. One that took long has it saved afterwards, in the background.
+//! commits. One that took long has it saved afterwards, in the background. When a task finds the scratch disk full, the runs on
+//! it are saved and their files removed.
 //!
 //! # Why each map counts once
 //!

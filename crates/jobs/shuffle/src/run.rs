@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use pactfs_job_api::runs::RunId;
@@ -37,6 +37,8 @@ pub(crate) struct RunStorage {
     index_memory: Arc<Semaphore>,
     /// What is left free on the disk, if that is less than a tenth of it.
     reserve_bytes_max: u64,
+    /// Set once runs have had to give way to tasks. New ones then leave those half of the disk more, which is what one may use.
+    pub is_wanted_by_tasks: AtomicBool,
     folder: PathBuf,
     files_made: AtomicU64,
     /// The final size of the files that are being written, which the disk's free space does not show yet.
@@ -67,8 +69,16 @@ impl RunStorage {
         _ = fs::remove_dir_all(&folder);
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         let [memory, index_memory] = [memory_bytes, index_bytes].map(|bytes| Arc::new(Semaphore::new(bytes)));
-        let (files_made, promised_bytes) = Default::default();
-        Ok(Self { memory, index_memory, reserve_bytes_max: RESERVE_BYTES_MAX, folder, files_made, promised_bytes })
+        let (is_wanted_by_tasks, files_made, promised_bytes) = Default::default();
+        Ok(Self {
+            memory,
+            index_memory,
+            reserve_bytes_max: RESERVE_BYTES_MAX,
+            is_wanted_by_tasks,
+            folder,
+            files_made,
+            promised_bytes,
+        })
     }
 
     /// Gives the sorter back if there is no room. It blocks.
@@ -114,7 +124,9 @@ impl RunStorage {
 
     fn disk_has_room(&self, bytes: u64) -> bool {
         rustix::fs::statvfs(&self.folder).is_ok_and(|disk| {
-            disk.f_bavail * disk.f_frsize >= bytes + (disk.f_blocks * disk.f_frsize / 10).min(self.reserve_bytes_max)
+            let total_bytes = disk.f_blocks * disk.f_frsize;
+            let for_tasks = if self.is_wanted_by_tasks.load(Ordering::Relaxed) { total_bytes / 2 } else { 0 };
+            disk.f_bavail * disk.f_frsize >= bytes + for_tasks + (total_bytes / 10).min(self.reserve_bytes_max)
         })
     }
 }

@@ -7,12 +7,13 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use pactfs_client::Client;
-use pactfs_host::{Host, Listener, Network, Task};
+use pactfs_host::{Host, Instant, Listener, Network, Task};
 use pactfs_job_api::job::{Job, JobId};
 use pactfs_job_api::link::SchedulerLink;
 use pactfs_job_api::protocol::{self, HeldRuns};
@@ -42,6 +43,8 @@ const CHANNELS_MAX: usize = 1024;
 /// How long a call to a holder may take. By then the detour has been tried for at least half as long.
 const CALL_TIME_MAX: Duration = Duration::from_secs(60);
 const ROUTES_BACKOFF: Backoff = Backoff { first: Duration::from_millis(4), max: Duration::from_millis(100) };
+/// An attempt that has met a full disk waits this long for runs to be saved. What is saved later goes at the next such attempt.
+const GIVING_WAY_TIME_MAX: Duration = Duration::from_secs(60);
 /// An inventory must fit one frame. Samples beyond this are left out, which can only make a sort's parts less even.
 const INVENTORY_SAMPLE_BYTES_MAX: usize = 8 << 20;
 
@@ -126,6 +129,7 @@ impl ShuffleStore {
             inbox_memory,
             inbox_bytes,
             detours,
+            gave_way_at: Mutex::default(),
             held_runs,
             slices,
             channels,
@@ -161,10 +165,49 @@ impl ShuffleStore {
     pub fn forget(&self, job: JobId) {
         self.slices.forget(job);
         let forgotten = self.held_runs.lock().remove(&job);
+        if self.held_runs.lock().is_empty() {
+            self.storage.is_wanted_by_tasks.store(false, Ordering::Relaxed);
+        }
         if let Some(job_runs) = forgotten {
             job_runs.stop_pushing();
             drop(self.host.blocking(move || drop(job_runs)));
         }
+    }
+
+    /// The jobs that it has been told of.
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.held_runs.lock().keys().copied().collect()
+    }
+
+    /// Moves the runs that lie on the scratch disk to the filesystem, since a task has found that disk full. Returns whether any
+    /// has had to give way `since` the task began, which is then not to blame.
+    pub async fn give_way_to_tasks(self: &Arc<Self>, since: Instant) -> bool {
+        let give_way = async |job_runs: Arc<JobRuns>| {
+            let (has_dropped, unsaved) = job_runs.drop_saved_files().await;
+            if unsaved.is_empty() {
+                return has_dropped;
+            }
+            self.storage.is_wanted_by_tasks.store(true, Ordering::Relaxed);
+            let (store, job) = (self.clone(), job_runs.job());
+            // It goes on even if the attempt is stopped, since the scheduler must hear of each map that commits.
+            let (saving, saved) = futures::channel::oneshot::channel::<()>();
+            self.host.detach(async move {
+                let maps = Vec::from_iter(unsaved.iter().map(|run| run.map));
+                // Only the scheduler knows which runs the seal names.
+                if !store.detours.await_saving(&job, Some(maps)).await {
+                    store.save_and_report(job, unsaved, false).await;
+                }
+                drop(saving);
+            });
+            let is_under_way = self.host.timeout(GIVING_WAY_TIME_MAX, saved).await.is_err();
+            job_runs.drop_saved_files().await.0 || has_dropped || is_under_way
+        };
+        let jobs = Vec::from_iter(self.held_runs.lock().values().cloned());
+        if join_all(jobs.into_iter().map(give_way)).await.contains(&true) {
+            self.storage.is_wanted_by_tasks.store(true, Ordering::Relaxed);
+            *self.gave_way_at.lock() = Some(self.host.now());
+        }
+        *self.gave_way_at.lock() >= Some(since)
     }
 
     /// Begins to [push](crate::pushing) the job's runs, both those that it holds and those to come.

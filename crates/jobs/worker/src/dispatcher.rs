@@ -69,6 +69,7 @@ impl OrderDispatcher {
             let (worker, host, capacity) = (config.name, config.host.clone(), config.capacity());
             let (addr, held_runs) = (config.addr.as_str().into(), context.shuffle_store.inventory());
             let enrol = Enrol {
+                replaces: None,
                 worker,
                 enrol_id,
                 host,

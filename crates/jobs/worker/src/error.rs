@@ -25,6 +25,8 @@ pub(crate) enum AttemptError {
     NoRoom(String),
     /// It met trouble on this worker.
     Interrupted(String),
+    /// The same, where that was a full disk.
+    FullDisk(String),
     /// It is a reduce, and some of its input is lost.
     Starved(Starved),
     /// It waited too long for a slot.
@@ -58,7 +60,8 @@ impl From<io::Error> for AttemptError {
             Err(Ok(starved)) => Self::Starved(starved),
             Err(Err(error)) => {
                 tracing::warn!(%error, "an attempt met trouble on this worker");
-                Self::Interrupted(format!("met trouble on its worker: {error}"))
+                let why = format!("met trouble on its worker: {error}");
+                if error.kind() == io::ErrorKind::StorageFull { Self::FullDisk(why) } else { Self::Interrupted(why) }
             }
         }
     }

@@ -279,7 +279,10 @@ impl Worker {
         self.adoptions.lock().clear();
         context.held_attempts.forget_adopted();
         context.held_scripts.forget_adopted();
-        retirement.finish_under(successor, presence).await;
+        tokio::select! {
+            () = retirement.finish_under(successor, presence) => {}
+            never = retirement.shed_runs() => match never {},
+        }
     }
 
     /// Call this last. The scheduler hears that the worker stops on purpose, and so blames no task, and all attempts

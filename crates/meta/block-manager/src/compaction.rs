@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::copier::{Copier, addresses};
 use crate::placement::{PlacementRequest, breadth_floor, breadth_of};
 use crate::registry::{Datanode, DatanodeTable, Registry};
+use crate::restore::unfinished_restore;
 use crate::rollback::RollbackGuard;
 use crate::transactions::Transactions;
 use crate::twins::Twins;
@@ -65,7 +66,7 @@ impl Compactor {
             if self.context.view().fragmented_files(None).next().is_none() && !self.has_patched_files() {
                 self.twins.forget_all();
             }
-            if (is_impatient || !is_busy) && !self.rollbacks.may_rows_be_old() {
+            if (is_impatient || !is_busy) && self.may_rewrite() {
                 self.compact_queued(if is_impatient { Position::NEWEST } else { before_the_gap }, is_impatient).await;
             }
             if is_impatient {
@@ -73,6 +74,11 @@ impl Compactor {
                 rounds_left = IMPATIENT_ROUNDS.max((rounds_taken / IMPATIENT_SHARE) as u32);
             }
         }
+    }
+
+    /// Rewriting frees blocks. Newer rows may need those, and so does a backup until its restore has pinned its rows again.
+    pub fn may_rewrite(&self) -> bool {
+        !self.rollbacks.may_rows_be_old() && unfinished_restore(self.context.view()).is_none()
     }
 
     async fn compact_queued(self: &Arc<Self>, quiet_since: Position, is_impatient: bool) {

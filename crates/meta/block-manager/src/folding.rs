@@ -42,7 +42,9 @@ impl Compactor {
             let long_ago = rounds.pop_front().expect("one was just added");
             context.host.sleep(gap).await;
             let is_busy = context.coordinator.sequencing_time() - sequenced > gap.mul_f64(BUSY_SHARE);
-            self.fold_queued(under_way, if is_busy { Position(0) } else { before_the_gap }, long_ago).await;
+            if self.may_rewrite() {
+                self.fold_queued(under_way, if is_busy { Position(0) } else { before_the_gap }, long_ago).await;
+            }
         }
     }
 
@@ -87,7 +89,7 @@ impl Compactor {
         let (context, rows) = (&self.context, self.context.config.page);
         let Ok(Some(fold)) = context.sequence(self, move |_, draft| draft.begin_fold(file)).await else { return };
         let mut gathering = None;
-        if fold.writes >= rows as u64 && !self.rollbacks.may_rows_be_old() {
+        if fold.writes >= rows as u64 {
             // Gathering merges versions, which an open transaction must not be able to tell apart.
             let oldest_snapshot = context.coordinator.oldest_snapshot();
             if fold.newest <= oldest_snapshot {

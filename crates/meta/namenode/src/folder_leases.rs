@@ -443,7 +443,8 @@ mod tests {
         let key = Bearer::of(&Identity::new(Role::User, "ann"));
         let (holder, now) = (leases.enrol(key).unwrap(), leases.host.now());
         let recalled = (0..1 << 17).take_while(|_| leases.knows(holder, key)).inspect(|nth| {
-            let (rows, since, folder, holders) = ([RowHash::of(nth)].into(), Position(0), Default::default(), Default::default());
+            let (rows, since, folder, holders) =
+                ([RowHash::of(nth)].into(), Position(0), Default::default(), Default::default());
             let table = &mut *leases.table.lock();
             let lease = table.add_lease(Lease { rows, since, folder, quiet_at: now, holders, recalled_until: None });
             table.hold(holder, lease);

@@ -13,7 +13,10 @@ use crate::transaction::Transaction;
 /// The list of them is one answer, and every pin slows pruning.
 pub(crate) const NAMED_PINS_MAX: u64 = 20_000;
 /// Users cannot take the rest, since every job needs one.
-const USERS_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX / 2;
+const USERS_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX * 3 / 4;
+/// Beyond so many, a user may have only one part in [`SHARES`] of the room that is left, so that nobody takes everybody's.
+const UNSHARED_NAMED_PINS_MAX: u64 = NAMED_PINS_MAX / 2;
+const SHARES: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct PinChanges {
@@ -36,11 +39,21 @@ impl Draft {
             changes.made.extend(pin.as_deref().map(decode::<NamedSnapshot>));
             changes.deleted.extend(self.view().get::<NamedSnapshot>(key));
         }
-        let most = if transaction.user().superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
-        if !transaction.is_beyond_limits
-            && add(self.counters.named_pins, changes.growth()) > most.max(self.counters.named_pins)
-        {
+        if transaction.is_beyond_limits || changes.growth() <= 0 {
+            return Ok(changes);
+        }
+        let (user, all) = (transaction.user(), add(self.counters.named_pins, changes.growth()));
+        let most = if user.superuser { NAMED_PINS_MAX } else { USERS_NAMED_PINS_MAX };
+        if all > most {
             return Err(Error::no_space(format!("there are {most} named snapshots already; delete some")));
+        }
+        let own = self.named_snapshots.by_owner.get(&user.name).copied().unwrap_or(0);
+        if !user.superuser && all > UNSHARED_NAMED_PINS_MAX && own + changes.growth() as u64 > (most - all) / SHARES + 1
+        {
+            let (name, all) = (&user.name, self.counters.named_pins);
+            return Err(Error::no_space(format!(
+                "there are {all} named snapshots already, and {name} has {own} of them; delete some"
+            )));
         }
         Ok(changes)
     }

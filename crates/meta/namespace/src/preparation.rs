@@ -26,6 +26,7 @@ use crate::rows::view::{ReadView, decode};
 use crate::rows::{DirEntry, Inode, InodeActivity, size_key};
 use crate::sequencer::authors::Authors;
 use crate::sequencer::blocks::{Block, NewBlock, References};
+use crate::sequencer::compaction::weight_of;
 use crate::sequencer::prepared::{BuiltRows, Prepared, RowSettings};
 use crate::transaction::{Merge, Transaction};
 
@@ -101,7 +102,7 @@ impl Transaction {
                 let row = ExtentRow { extent, copies, version: BEFORE_ALL_SNAPSHOTS, coding };
                 references.count_live(file, row.block_use(), 1);
                 rows.push((ExtentRow::key(file, &shape, extent.end()), Some(row.encoded())));
-                fragments += u32::from(extent.is_fragment());
+                fragments += weight_of(&extent, coding, settings.coded_bytes_min);
             }
             rows.extend((shape.size > 0).then(|| (size_key(file), Some(RowValue::encoding(&shape)))));
             files.insert(file, fragments);

@@ -27,6 +27,7 @@ fn a_dead_workers_enrolment_does_not_end_its_successors_attempts() {
                 lines,
                 scripts,
                 counted,
+                replaces: None,
             };
             let network = world.fabric.attach(&world.director, Identity::new(Role::Worker, &worker));
             let link = SchedulerLink::new(&world.host, &network, &world.knobs.roster);

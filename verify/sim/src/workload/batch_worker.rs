@@ -36,8 +36,20 @@ pub async fn run(world: Arc<World>, host: Host, network: Arc<dyn Network>, name:
         let (host, addr, held, held_runs, lines, counted) = Default::default();
         let (enrol_id, capacity) = (EnrolId { process, number }, Resources { cores: 2, memory_bytes: 0 });
         let scripts = Some(worker.updates());
-        let enrol =
-            Enrol { worker: name, enrol_id, host, addr, capacity, term_seen, held, held_runs, lines, scripts, counted };
+        let enrol = Enrol {
+            worker: name,
+            enrol_id,
+            host,
+            addr,
+            capacity,
+            term_seen,
+            held,
+            held_runs,
+            lines,
+            scripts,
+            counted,
+            replaces: None,
+        };
         if let Some(stream) = worker.link.enrol(enrol).await {
             term_seen = stream.enrolment.term;
             worker.serve(stream).await;

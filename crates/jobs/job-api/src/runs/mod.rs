@@ -72,6 +72,11 @@ pub enum Saving {
     Lost,
 }
 
+impl Saving {
+    /// Begins a holder's error if its runs are well, and only the filesystem or a quota has no room for them.
+    pub const NO_ROOM: &str = "there is no room for its runs";
+}
+
 /// The error of a reduce whose input is lost. Its text continues a sentence that begins "the attempt".
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Starved(pub String);

@@ -16,12 +16,20 @@ impl Active {
         if enrol.term_seen > self.ledger.term {
             return Err(Refusal::Standby);
         }
-        tracing::info!(worker = %enrol.worker, capacity = %enrol.capacity, attempts = enrol.held.len(), "a worker has enrolled");
         let process = enrol.enrol_id.process;
-        let (enrolment, stream) = self.step(|board| {
+        let enrolled = self.step(|board| {
+            let present = board.fleet.workers.get(&enrol.worker).map(|worker| worker.enrol_id.process);
+            if let Some(other) = present.filter(|&it| it != process && Some(it) != enrol.replaces) {
+                return Err(other);
+            }
+            tracing::info!(worker = %enrol.worker, capacity = %enrol.capacity, attempts = enrol.held.len(), "a worker has enrolled");
             let enrolment = board.enrol(enrol);
-            (enrolment, board.fleet.workers[&enrolment.worker].outbox.stream.clone())
+            Ok((enrolment, board.fleet.workers[&enrolment.worker].outbox.stream.clone()))
         });
+        let (enrolment, stream) = match enrolled {
+            Ok(enrolled) => enrolled,
+            Err(other) => return Ok(Response::NameTakenBy(other)),
+        };
         self.spawn(|active| async move {
             connection.closed().await;
             drop(stream.lock().await);

@@ -10,6 +10,7 @@
 use pactfs_types::{Error, NodeName, Result};
 
 use super::Board;
+use crate::map_output_tracker::SavingNeed;
 use crate::progress::{JobPhase, JobProgress};
 
 impl Board {
@@ -54,7 +55,7 @@ impl Board {
             let job = &self.jobs[&id];
             if !maps.is_empty() {
                 awaited.get_or_insert_with(|| format!("its output for job {:?} to be saved", job.job.spec.name));
-                self.order_saving(id, Some(&maps));
+                self.order_saving(id, Some(&maps), SavingNeed::Required);
             }
         }
         awaited

@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::Board;
 use super::live::Live;
+use crate::map_output_tracker::SavingNeed;
 use crate::progress::{JobPhase, JobProgress};
 
 /// How many saved runs without a holder are given to one worker at a time.
@@ -26,8 +27,9 @@ impl Board {
             Some(job) if job.phase != JobPhase::Ending => {
                 let saving = job.runs.saving(maps);
                 job.reduces_need_runs_saved |= maps.is_none();
-                if maps.is_some() || job.is_due_to_save_all(self.now.instant) {
-                    self.order_saving(id, maps);
+                let need = maps.map(|_| SavingNeed::Detour).or_else(|| job.need_to_save_all(self.now.instant));
+                if let Some(need) = need {
+                    self.order_saving(id, maps, need);
                 }
                 saving
             }
@@ -37,23 +39,22 @@ impl Board {
 
     pub(super) fn save_runs_at_risk(&mut self) {
         let now = self.now.instant;
-        let due =
-            Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| job.is_due_to_save_all(now).then_some(id)));
-        due.into_iter().for_each(|job| self.order_saving(job, None));
+        let due = Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| Some((id, job.need_to_save_all(now)?))));
+        due.into_iter().for_each(|(job, need)| self.order_saving(job, None, need));
         let dear = Vec::from_iter(self.jobs.iter_mut().filter_map(|(&id, job)| Some((id, job.dear_runs_due(now)?))));
-        dear.into_iter().for_each(|(job, maps)| self.tell_holders_to_save(job, Some(&maps)));
+        dear.into_iter().for_each(|(job, maps)| self.tell_holders_to_save(job, Some(&maps), SavingNeed::Precaution));
     }
 
     /// It does nothing before the seal, when no reduce needs them.
-    pub(super) fn order_saving(&mut self, job: JobId, maps: Option<&[u32]>) {
+    pub(super) fn order_saving(&mut self, job: JobId, maps: Option<&[u32]>, need: SavingNeed) {
         if self.jobs[&job].runs.is_sealed() {
-            self.tell_holders_to_save(job, maps);
+            self.tell_holders_to_save(job, maps, need);
         }
     }
 
-    fn tell_holders_to_save(&mut self, job: JobId, maps: Option<&[u32]>) {
+    fn tell_holders_to_save(&mut self, job: JobId, maps: Option<&[u32]>, need: SavingNeed) {
         let (now, are_sealed) = (self.now.instant, self.jobs[&job].runs.is_sealed());
-        for (holder, runs) in self.job(job).runs.begin_saving(maps, now) {
+        for (holder, runs) in self.job(job).runs.begin_saving(maps, need, now) {
             self.worker(holder).order(Order::Save { job, runs, are_sealed });
         }
     }
@@ -71,7 +72,7 @@ impl Board {
             Ok(runs) => job.note_saved(holder, &runs),
             Err(why) => {
                 tracing::warn!(job = job.job.spec.name, %holder, why, "a holder cannot save its runs");
-                job.runs.strike_off(holder);
+                job.runs.note_failed_saving(holder, why.starts_with(Saving::NO_ROOM), self.now.instant);
             }
         }
         self.review_runs(id);

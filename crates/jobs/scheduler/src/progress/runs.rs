@@ -15,6 +15,7 @@ use pactfs_types::NodeName;
 
 use super::doubt::line_of;
 use super::{DeferredAction, JobPhase, JobProgress};
+use crate::map_output_tracker::SavingNeed;
 
 /// A job whose reduces have been held up this often by lost runs has all of its runs saved, so that it ends even if
 /// workers come and go without end.
@@ -104,17 +105,19 @@ impl JobProgress {
         })
     }
 
-    /// Whether holders are now to be told to save all that they have, since too much rests on it.
-    pub fn is_due_to_save_all(&mut self, now: Instant) -> bool {
+    /// Why holders are now to be told to save all that they have, if too much rests on it.
+    pub fn need_to_save_all(&mut self, now: Instant) -> Option<SavingNeed> {
         if self.runs.saving(None) != Saving::UnderWay || !matches!(self.phase, JobPhase::Running(_)) {
-            return false;
+            return None;
         }
         let bytes_per_holder = self.counters.shuffle_bytes / self.runs.holders().len().max(1) as u64;
-        let is_at_risk = self.reduces_need_runs_saved
+        let is_required = self.reduces_need_runs_saved
             || self.job.shuffle == Shuffle::Filesystem
-            || self.run_losses >= RUN_LOSSES_MAX
-            || is_worth_saving(now - *self.reducing_since.get_or_insert(now), bytes_per_holder);
-        is_at_risk && self.begin_saving_sweep(now)
+            || self.run_losses >= RUN_LOSSES_MAX;
+        let is_at_risk =
+            is_required || is_worth_saving(now - *self.reducing_since.get_or_insert(now), bytes_per_holder);
+        let need = if is_required { SavingNeed::Required } else { SavingNeed::Precaution };
+        (is_at_risk && self.begin_saving_sweep(now)).then_some(need)
     }
 
     /// The maps whose runs are now to be saved in the background, since they would be dear to make again.

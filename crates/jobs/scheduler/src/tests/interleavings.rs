@@ -183,6 +183,7 @@ impl World {
     fn enrol(&mut self, nth: usize) {
         let (worker, name) = (&mut self.workers[nth], name_of(nth));
         let enrol = Enrol {
+            replaces: None,
             counted: Default::default(),
             worker: name,
             enrol_id: EnrolId { process: worker.process, number: self.steps.into() },

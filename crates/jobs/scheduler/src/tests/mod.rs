@@ -109,6 +109,7 @@ impl Scenario {
         self.enrol_requests += 1;
         let enrol_id = EnrolId { process: 0, number: self.enrol_requests };
         let enrol = Enrol {
+            replaces: None,
             counted: self.offered.clone(),
             worker,
             enrol_id,

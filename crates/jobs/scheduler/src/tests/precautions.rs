@@ -6,7 +6,7 @@ use super::lost_runs::{JOB, reducing};
 use super::*;
 
 fn no_room() -> Result<Vec<u32>, String> {
-    Err(String::from("there is no room for its runs"))
+    Err(String::from(Saving::NO_ROOM))
 }
 
 #[test]

@@ -20,6 +20,7 @@ impl Scenario {
     fn apply(&mut self, enrol_id: EnrolId) -> Enrolment {
         let (worker, host, addr) = ("w0".parse().unwrap(), "w0".into(), "w0".into());
         let enrol = Enrol {
+            replaces: None,
             counted: Default::default(),
             lines: Vec::new(),
             worker,

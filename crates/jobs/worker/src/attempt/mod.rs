@@ -167,6 +167,7 @@ impl RunningAttempt {
 
     /// Runs the attempt and classifies its end. Returns nothing if it never got a slot, and so never ran.
     async fn reach_verdict(&self) -> Option<AttemptVerdict> {
+        let began = self.context.host.now();
         let tried = match self.assignment.run.recompute {
             Some(recipe) => self.recompute(recipe).await,
             None => self.try_to_win().await,
@@ -181,7 +182,12 @@ impl RunningAttempt {
             Err(AttemptError::Starved(starved)) => return Some(AttemptVerdict::Starved(starved)),
             Err(AttemptError::CutShort(why)) => return Some(AttemptVerdict::CutShort(brief(why))),
             Err(AttemptError::NoRoom(why)) => return Some(AttemptVerdict::NoRoom(brief(why))),
-            Err(AttemptError::Interrupted(why)) => return Some(AttemptVerdict::Interrupted(brief(why))),
+            Err(AttemptError::FullDisk(why)) if self.context.shuffle_store.give_way_to_tasks(began).await => {
+                return Some(AttemptVerdict::CutShort(brief(format!("{why}; maps' output had taken the room"))));
+            }
+            Err(AttemptError::Interrupted(why) | AttemptError::FullDisk(why)) => {
+                return Some(AttemptVerdict::Interrupted(brief(why)));
+            }
             Err(AttemptError::Conflicted(why, _) | AttemptError::Failed(why) | AttemptError::OutOfMemory(why))
                 if self.assignment.run.recompute.is_some() =>
             {

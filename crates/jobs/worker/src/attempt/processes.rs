@@ -365,7 +365,7 @@ impl RunningAttempt {
             Exit::Code(code) => Err(AttemptError::Failed(format!("exited with status {code}"))),
             Exit::Signal(signal) => Err(AttemptError::Failed(format!("was killed by signal {signal}"))),
             Exit::Excess(Excess::Memory(why)) => Err(AttemptError::OutOfMemory(why)),
-            Exit::Excess(Excess::FullDisk(why)) => Err(AttemptError::Interrupted(why)),
+            Exit::Excess(Excess::FullDisk(why)) => Err(AttemptError::FullDisk(why)),
             Exit::Excess(Excess::Other(why)) => Err(AttemptError::Failed(why)),
             Exit::NotStarted(why) => Err(std::io::Error::other(format!("cannot start bash: {why}")).into()),
         }

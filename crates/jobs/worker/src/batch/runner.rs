@@ -135,7 +135,9 @@ fn verdict_on(error: AttemptError, so_far: ScriptVerdict) -> ScriptVerdict {
     match error {
         _ if matches!(so_far, ScriptVerdict::TimedOut | ScriptVerdict::OutOfMemory | ScriptVerdict::Stopped) => so_far,
         AttemptError::Conflicted(why, _) => ScriptVerdict::Conflicted(brief(why)),
-        AttemptError::CutShort(why) | AttemptError::Interrupted(why) => ScriptVerdict::Lost(brief(why)),
+        AttemptError::CutShort(why) | AttemptError::Interrupted(why) | AttemptError::FullDisk(why) => {
+            ScriptVerdict::Lost(brief(why))
+        }
         AttemptError::Starved(_) | AttemptError::NoSlot => ScriptVerdict::Lost("found its resources in use".to_owned()),
         AttemptError::OutOfMemory(_) => ScriptVerdict::OutOfMemory,
         AttemptError::Failed(why) | AttemptError::Hopeless(why) | AttemptError::NoRoom(why) => {

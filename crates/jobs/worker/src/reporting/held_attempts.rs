@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pactfs_host::{Host, Instant};
-use pactfs_job_api::job::AttemptId;
+use pactfs_job_api::job::{AttemptId, JobId};
 use pactfs_job_api::protocol::{Attempt, AttemptProgress, Update};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -72,6 +72,10 @@ impl HeldAttempts {
 
     pub fn is_empty(&self) -> bool {
         self.table.lock().held.is_empty()
+    }
+
+    pub fn has_any_of(&self, job: JobId) -> bool {
+        self.table.lock().held.values().any(|held| held.update.attempt.job == job)
     }
 
     pub fn note_slots_wanted(&self, are_slots_wanted: bool) {

@@ -14,6 +14,7 @@ use crate::context::WorkerContext;
 use crate::reporting::forwarding::ToPredecessor;
 
 const LOOK_GAP: Duration = Duration::from_millis(100);
+const SHEDDING_GAP: Duration = Duration::from_millis(500);
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
 /// How long a successor is kept waiting while runs are saved. The maps of any others are short, and are run again.
 const SAVING_TIME_MAX: Duration = Duration::from_secs(3);
@@ -51,6 +52,16 @@ impl Retirement {
         let deadline = host.now() + SAVING_TIME_MAX;
         while shuffle_store.has_unsaved() && host.now() < deadline {
             host.sleep(LOOK_GAP).await;
+        }
+    }
+
+    /// Only this executor's own attempts can still read its runs, and no order to forget a job reaches it any more.
+    pub async fn shed_runs(&self) -> Infallible {
+        let WorkerContext { host, shuffle_store, held_attempts, .. } = &*self.context;
+        loop {
+            let unused = shuffle_store.jobs().into_iter().filter(|&job| !held_attempts.has_any_of(job));
+            unused.for_each(|job| shuffle_store.forget(job));
+            host.sleep(SHEDDING_GAP).await;
         }
     }
 

@@ -191,7 +191,8 @@ async fn room_counts_only_where_blocks_can_have_it() {
     rig.set_disk_blocks("a b c", 10);
     rig.set_disk_blocks("d", 1000);
     let free_blocks = |rig: &Rig| {
-        let spaces = [rig.block_manager.space_with_absent().unwrap().0, rig.block_manager.space_and_room_to_return().unwrap().0];
+        let spaces =
+            [rig.block_manager.space_with_absent().unwrap().0, rig.block_manager.space_and_room_to_return().unwrap().0];
         spaces.map(|space| space.free_bytes / u64::from(crate::datanode::BLOCK_BYTES))
     };
     rig.rounds(5).await;

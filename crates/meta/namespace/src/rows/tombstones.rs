@@ -5,7 +5,7 @@
 //! reach a name that is gone, so while any such snapshot exists, removing a name leaves a [`Tombstone`]. It is forgotten once
 //! no snapshot shows the file. The pins of jobs need none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pactfs_types::acl::Acls;
 use pactfs_types::batch::RowValue;
@@ -140,6 +140,8 @@ impl GuardedPath {
 #[derive(Default)]
 pub(crate) struct NamedSnapshots {
     pub snapshots: BTreeSet<(Position, String)>,
+    /// How many of them each user has.
+    pub by_owner: BTreeMap<String, u64>,
     pub sweep: TombstoneSweep,
     /// How many removals it has witnessed in this reign.
     pub removals: u64,
@@ -163,9 +165,16 @@ impl NamedSnapshots {
     }
 
     pub fn add(&mut self, pin: NamedSnapshot) {
-        if pin.only_for.is_none() {
-            self.snapshots.insert((pin.position, pin.name));
+        if pin.only_for.is_none() && self.snapshots.insert((pin.position, pin.name)) {
+            *self.by_owner.entry(pin.owner).or_default() += 1;
         }
+    }
+
+    /// Returns whether it was one of them.
+    pub fn remove(&mut self, pin: NamedSnapshot) -> bool {
+        let was_listed = self.snapshots.remove(&(pin.position, pin.name));
+        self.by_owner.entry(pin.owner).and_modify(|count| *count = count.saturating_sub(was_listed.into()));
+        was_listed
     }
 
     pub fn is_empty(&self) -> bool {

@@ -250,14 +250,17 @@ impl<'a> ReadView<'a> {
     }
 }
 
+/// How far a new extent takes its file toward the queue. Short ones that add up to a block that can be coded get it there,
+/// and a file's short end alone does not.
+pub(crate) fn weight_of(extent: &FileExtent, coding: Coding, coded_bytes_min: u32) -> u32 {
+    let is_short = coding != Coding::None && extent.bytes < coded_bytes_min;
+    let share = || (u64::from(extent.bytes) * u64::from(FRAGMENTS_MAX)).div_ceil(coded_bytes_min.into()) as u32;
+    if is_short { share().min(FRAGMENTS_MAX - 1) } else { extent.is_fragment().into() }
+}
+
 impl Draft {
-    /// How far a new extent takes its file toward the queue. Short ones that add up to a block that can be coded get it there,
-    /// and a file's short end alone does not.
     pub(crate) fn weight_of(&self, extent: &FileExtent, coding: Coding) -> u32 {
-        let is_short = coding != Coding::None && extent.bytes < self.coded_bytes_min;
-        let share =
-            || (u64::from(extent.bytes) * u64::from(FRAGMENTS_MAX)).div_ceil(self.coded_bytes_min.into()) as u32;
-        if is_short { share().min(FRAGMENTS_MAX - 1) } else { extent.is_fragment().into() }
+        weight_of(extent, coding, self.coded_bytes_min)
     }
 
     pub(crate) fn queue_fragmented(&mut self, file: InodeId) {
@@ -296,6 +299,10 @@ impl Draft {
         }
         let mut references = References::default();
         references.admit(id, block);
+        // A run of tiny extents makes a block that is still short. The next pass may join it with its neighbours.
+        if block.bytes < self.coded_bytes_min && new.iter().any(|row| row.coding != Coding::None) {
+            self.queue_fragmented(file);
+        }
         self.swap_extents(file, shape, old, new, references);
         true
     }
@@ -308,11 +315,13 @@ impl Draft {
         for (stored, (block, block_offset)) in
             stored.into_iter().zip(twins).filter_map(|(it, twin)| Some((it, (*twin)?)))
         {
-            // It may have been freed since, and must be kept as safely as this file asks.
+            // It may have been freed since, and must be kept as safely as this file asks. One that is coded stays so
+            // while any file has that policy, whatever copies this one wants.
             let found = blocks.entry(block).or_insert_with(|| self.view().block(block));
             if found
                 .as_ref()
                 .is_some_and(|it| it.live_references() > 0 && !it.is_short() && it.wanted >= stored.row.copies)
+                && found.as_ref().is_some_and(|it| it.is_in_copies_alone() || stored.row.coding != Coding::None)
             {
                 let extent = FileExtent { block, block_offset, ..stored.row.extent };
                 push_joined(&mut new, ExtentRow { extent, ..stored.row }, oldest_snapshot);

@@ -26,7 +26,7 @@ impl Draft {
 
     /// A named snapshot is gone.
     pub(crate) fn note_snapshot_deleted(&mut self, pin: NamedSnapshot) {
-        let was_listed = self.named_snapshots.snapshots.remove(&(pin.position, pin.name));
+        let was_listed = self.named_snapshots.remove(pin);
         if was_listed && self.view().rows(Key::new(Table::Tombstone).all()).next().is_some() {
             if matches!(self.named_snapshots.sweep, TombstoneSweep::Idle | TombstoneSweep::Unknown) {
                 self.defer(&DeferredWork::ForgetTombstones { after: None });

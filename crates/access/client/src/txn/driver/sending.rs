@@ -199,7 +199,15 @@ impl QueuedSteps {
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
         errors.find_map(|error| match self.answer {
             _ if error.kind.ends_transaction() => Some(error.clone()),
-            None => Some(Error::unavailable(format!("an earlier read or write failed after all: {error}"))),
+            None => {
+                // A limit that has been passed is no outage, and would be passed again.
+                let is_limit = matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Invalid);
+                let why = format!("an earlier read or write failed after all: {error}");
+                Some(Error {
+                    kind: if is_limit { error.kind } else { ErrorKind::Unavailable },
+                    ..Error::unavailable(why)
+                })
+            }
             Some(_) => None,
         })
     }

@@ -25,6 +25,7 @@ fn enrolment_of(name: &str) -> Enrol {
         held_runs: Vec::new(),
         scripts: None,
         lines: Vec::new(),
+        replaces: None,
     }
 }
 

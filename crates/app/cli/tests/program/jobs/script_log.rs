@@ -59,6 +59,7 @@ impl PlayedWorker {
         self.enrolments += 1;
         let (term_seen, held, held_runs, lines, counted) = Default::default();
         let enrol = Enrol {
+            replaces: None,
             worker: "played".parse().unwrap(),
             enrol_id: EnrolId { process: 1, number: self.enrolments },
             host: "here".into(),

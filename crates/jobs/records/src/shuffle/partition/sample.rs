@@ -43,18 +43,26 @@ impl RunIndex {
             return KeySample::default();
         }
         let key_bytes = self.samples.iter().map(|sample| sample.key.len() + 1).sum::<usize>().div_ceil(indexed);
-        let affordable = (ALL_SAMPLES_BYTES_MAX / maps).min(ONE_SAMPLE_BYTES_MAX) / key_bytes;
-        let count =
-            (KEYS_PER_PART * parts as usize).min(ALL_KEYS_MAX / 2).div_ceil(maps).min(affordable).clamp(1, indexed);
+        let bytes_max = (ALL_SAMPLES_BYTES_MAX / maps).clamp(2, ONE_SAMPLE_BYTES_MAX);
+        let wanted = (KEYS_PER_PART * parts as usize).min(ALL_KEYS_MAX / 2).div_ceil(maps);
+        let mut count = wanted.min(bytes_max / key_bytes).clamp(1, indexed);
         // Each map starts elsewhere, or runs that are alike would all offer the same few keys.
         let phase = (f64::from(map) * GOLDEN_RATIO + 0.5).fract();
-        let mut keys = Vec::with_capacity(count * key_bytes);
-        for nth in 0..count {
-            let offset = ((nth as f64 + phase) / count as f64 * self.run_bytes() as f64) as u64;
-            let after = self.samples.partition_point(|sample| sample.line_offset <= offset);
-            keys.extend(&self.samples[after.saturating_sub(1)].key);
-            keys.push(b'\n');
+        let pick = |count: usize| {
+            (0..count).map(move |nth| {
+                let offset = ((nth as f64 + phase) / count as f64 * self.run_bytes() as f64) as u64;
+                let after = self.samples.partition_point(|sample| sample.line_offset <= offset);
+                let key = &self.samples[after.saturating_sub(1)].key;
+                &key[..key.len().min(bytes_max - 1)]
+            })
+        };
+        // The key of a long line is picked many times, so those that are picked can be far longer than the mean.
+        while let bytes = pick(count).map(|key| key.len() + 1).sum::<usize>()
+            && bytes > bytes_max
+        {
+            count = (count * bytes_max / bytes).max(1);
         }
+        let keys = pick(count).flat_map(|key| key.iter().chain(b"\n")).copied().collect();
         KeySample { run_bytes: self.run_bytes(), keys }
     }
 }

@@ -195,6 +195,7 @@ impl Site {
         let ModelWorker { name, cores, process, .. } = self.workers[nth];
         let (term_seen, held, held_runs, lines) = Default::default();
         let enrol = Enrol {
+            replaces: None,
             worker: name,
             enrol_id: EnrolId { process, number: self.next_serial() },
             host: name.to_string(),
