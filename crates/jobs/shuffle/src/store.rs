@@ -84,6 +84,8 @@ pub struct ShuffleStore {
     inbox_memory: Arc<Semaphore>,
     inbox_bytes: u64,
     pub(super) detours: Detours,
+    /// When runs last left the disk for the sake of tasks, or were still being saved for that.
+    gave_way_at: Mutex<Option<Instant>>,
     held_runs: Mutex<FxHashMap<JobId, Arc<JobRuns>>>,
     slices: SliceCache,
     /// The longest unused first.

@@ -457,17 +457,25 @@ impl BlockManager {
     }
 
     /// The space as it would be if the datanodes that are away came back as they were, and whether any of those had room
-    /// for a block. `None` if that is not known. Those that are being drained bring nothing back.
+    /// for a block. `None` if that is not known. Only room that blocks can have is free, and so none of a drained datanode's.
     pub fn space_with_absent(&self) -> Option<(pactfs_types::block_manager::Space, bool)> {
         let registry = self.registry.read();
-        let (mut space, mut has_room) = (self.admin.space_in(&registry), false);
-        for absent in registry.all().filter(|it| it.presence != Presence::Reporting && !it.row.draining) {
-            let room = absent.last_room()?;
-            space.used_bytes = space.used_bytes.saturating_add(room.used_bytes);
-            space.free_bytes = space.free_bytes.saturating_add(room.free_bytes);
-            has_room |= room.free_bytes >= self.context.layout.block_bytes.into();
+        let (mut used_bytes, mut free, mut has_room) = (0_u64, Vec::new(), false);
+        for datanode in registry.all().filter(|it| !it.row.draining) {
+            let (used, free_bytes) = match datanode.presence {
+                Presence::Reporting => (datanode.gauges.used_bytes, datanode.gauges.free_bytes),
+                _ => datanode.last_room().map(|room| (room.used_bytes, room.free_bytes))?,
+            };
+            has_room |=
+                datanode.presence != Presence::Reporting && free_bytes >= self.context.layout.block_bytes.into();
+            used_bytes = used_bytes.saturating_add(used);
+            free.push((datanode, free_bytes));
         }
-        Some((space, has_room))
+        let free_bytes = registry.usable_bytes(&free);
+        Some((
+            pactfs_types::block_manager::Space { used_bytes, free_bytes, ..self.admin.space_in(&registry) },
+            has_room,
+        ))
     }
 
     /// The space, with only those bytes free that copies may take now, and the free bytes that other datanodes may bring back:
@@ -477,15 +485,13 @@ impl BlockManager {
         registry.require_all_heard().ok()?;
         // A write waits even for those that are written off or drained, if it cannot be made without them.
         let is_outage = !registry.are_enough(registry.all().filter(|it| it.is_in_service()));
-        let (mut free_bytes, mut returning_bytes) = (0_u64, 0_u64);
-        for datanode in registry.all() {
-            if datanode.is_open_to_copies() {
-                free_bytes = free_bytes.saturating_add(datanode.gauges.free_bytes);
-            } else if is_outage || datanode.stays() {
-                let room_bytes = datanode.last_room().map_or(u64::MAX, |room| room.free_bytes);
-                returning_bytes = returning_bytes.saturating_add(room_bytes);
-            }
-        }
+        let open = registry.all().filter(|it| it.is_open_to_copies());
+        let mut free = Vec::from_iter(open.map(|it| (it, it.gauges.free_bytes)));
+        let free_bytes = registry.usable_bytes(&free);
+        let returning = registry.all().filter(|it| !it.is_open_to_copies() && (is_outage || it.stays()));
+        free.extend(returning.map(|it| (it, it.last_room().map_or(u64::MAX, |room| room.free_bytes))));
+        let is_known = free.iter().all(|&(_, bytes)| bytes < u64::MAX);
+        let returning_bytes = if is_known { registry.usable_bytes(&free) - free_bytes } else { u64::MAX };
         Some((pactfs_types::block_manager::Space { free_bytes, ..self.admin.space_in(&registry) }, returning_bytes))
     }
 

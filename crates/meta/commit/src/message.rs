@@ -167,6 +167,9 @@ pub struct PeerReport {
     pub datanodes_in_touch: u32,
     /// The share of its time for which it has lately been held up.
     pub starvation: f32,
+    /// How many datanodes have polled it for revocations in the last quarter of a minute, as all do that can.
+    #[serde(with = "pactfs_types::format::Since::<9>")]
+    pub datanodes_in_reach: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

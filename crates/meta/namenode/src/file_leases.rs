@@ -147,6 +147,18 @@ impl Claim {
         }
     }
 
+    /// The first of its files that it waits for.
+    pub fn awaited_file(&self) -> Option<InodeId> {
+        let table = self.leases.0.lock();
+        self.files.iter().copied().find(|inode| table.files[inode].is_leased_to_another(self.client))
+    }
+
+    /// Gives up its place at all other files.
+    pub fn keep_only(&mut self, kept: InodeId) {
+        let files = self.files.extract_if(.., |inode| *inode != kept).collect();
+        drop(Self { leases: self.leases.clone(), files, ..*self });
+    }
+
     /// For a claim on one file: until it can take the lease, or its client has that.
     pub async fn is_next(&self) {
         self.wait_for(self.files[0], |file| file.is_next(self)).await;

@@ -29,6 +29,8 @@ use crate::txn_table::folder_leases_key;
 const WEIGHT_MAX: usize = 4 << 20;
 /// A client starts afresh long before its leases cover so many rows. One that does not is made to.
 const HOLDER_ROWS_MAX: usize = 1 << 20;
+/// So is one that has left so many recalls unacknowledged.
+const HOLDER_RECALLS_MAX: usize = 1 << 16;
 const HOLDERS_MAX: usize = 1 << 16;
 /// A holder that has been idle for this long is forgotten, and must list its folders again.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(900);
@@ -214,9 +216,10 @@ impl FolderLeases {
         Some(id)
     }
 
-    /// False too for one that must start afresh, because it has too many leases.
+    /// False too for one that must start afresh, because it has too many leases or recalls.
     pub fn knows(&self, holder: HolderId, key: Bearer) -> bool {
-        self.table.lock().holders.get(&holder).is_some_and(|it| it.key == key && it.rows <= HOLDER_ROWS_MAX)
+        let is_within_bounds = |it: &Holder| it.rows <= HOLDER_ROWS_MAX && it.recalls.len() <= HOLDER_RECALLS_MAX;
+        self.table.lock().holders.get(&holder).is_some_and(|it| it.key == key && is_within_bounds(it))
     }
 
     /// Begins another term. The caller must then confirm the reign, before it answers with [`Self::recalls_of`].

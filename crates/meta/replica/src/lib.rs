@@ -178,9 +178,9 @@ impl Replica {
         }
     }
 
-    /// How many datanodes have called lately. A coordinator that far fewer can reach than another namenode hands over.
-    pub fn set_datanodes_in_touch(&self, count: u32) {
-        self.shared.with(|core| core.node.set_datanodes_in_touch(count));
+    /// How many datanodes have called lately, and how many at all. A coordinator that fewer can reach than another namenode hands over.
+    pub fn set_datanodes_in_touch(&self, in_touch: u32, in_reach: u32) {
+        self.shared.with(|core| core.node.set_datanodes_in_touch(in_touch, in_reach));
     }
 
     /// A datanode that finds no coordinator has said whether its disk belongs to a filesystem.

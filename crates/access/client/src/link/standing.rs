@@ -5,7 +5,7 @@
 //!
 //! A *standing* connection costs about 32 KiB at each end, and a keepalive probe every five minutes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use super::cluster::ClusterLink;
 const DIAL_GAP: Duration = Duration::from_millis(10);
 /// A few silent datanodes must not hold up the rest.
 const DIALS_AT_ONCE: usize = 8;
+/// Every worker of the cluster may keep these, and one process holds them all, however many disks it serves.
+const TO_ONE_MACHINE_MAX: usize = 4;
 /// The gap between two looks at the list of datanodes. It doubles while the list does not grow.
 const LOOK_GAP_MIN: Duration = Duration::from_secs(3);
 const LOOK_GAP_MAX: Duration = Duration::from_secs(600);
@@ -28,8 +30,8 @@ pub async fn keep_connections(cluster: &ClusterLink, count: usize) -> Infallible
     if count == 0 {
         return std::future::pending().await;
     }
-    // A connection stands for good, so the same ones must be chosen however the list changes.
-    let mut chosen = BTreeSet::new();
+    // A connection stands for good, so the same ones must be chosen however the list changes. Each has its machine.
+    let mut chosen = BTreeMap::<_, String>::new();
     loop {
         host.sleep(gap / 2 + gap * (host.random() % 64) as u32 / 64).await;
         if cluster.datanodes.refresh(cluster.deadline()).await.is_err() {
@@ -38,10 +40,17 @@ pub async fn keep_connections(cluster: &ClusterLink, count: usize) -> Infallible
         let mut wanted = cluster.datanodes.connections(start);
         gap = if wanted.len() > most { LOOK_GAP_MIN } else { LOOK_GAP_MAX.min(gap * 2) };
         most = most.max(wanted.len());
-        chosen.retain(|&(name, _)| cluster.datanodes.peer(name).is_some());
+        chosen.retain(|&(name, _), _| cluster.datanodes.peer(name).is_some());
+        let mut by_machine = BTreeMap::<String, usize>::new();
+        chosen.values().for_each(|machine| *by_machine.entry(machine.clone()).or_default() += 1);
         wanted.retain(|(peer, lane)| {
-            let connection = (peer.name, *lane as usize);
-            chosen.contains(&connection) || (chosen.len() < count && chosen.insert(connection))
+            let (connection, to_machine) =
+                ((peer.name, *lane as usize), by_machine.entry(peer.machine.clone()).or_default());
+            if chosen.len() < count && *to_machine < TO_ONE_MACHINE_MAX && !chosen.contains_key(&connection) {
+                *to_machine += 1;
+                chosen.insert(connection, peer.machine.clone());
+            }
+            chosen.contains_key(&connection)
         });
         let paced = stream::iter(wanted).then(|(peer, lane)| async move {
             if !peer.is_dialed(lane) {

@@ -582,8 +582,10 @@ impl NodeBase {
         // Nodes that share one machine have no round trips to save, and hundreds of them would use up its sockets.
         let is_loopback = |addr: &str| addr.parse::<std::net::SocketAddr>().is_ok_and(|addr| addr.ip().is_loopback());
         let is_one_machine = config.roster.namenodes.iter().all(|namenode| is_loopback(&namenode.addr));
-        config.standing_connections =
-            flags.standing_connections.unwrap_or(if is_one_machine { 0 } else { STANDING_CONNECTIONS });
+        // Tasks' pipes, sockets and files need most of the descriptors.
+        let descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let usual = descriptors.map_or(STANDING_CONNECTIONS, |limit| STANDING_CONNECTIONS.min(limit as usize / 4));
+        config.standing_connections = flags.standing_connections.unwrap_or(if is_one_machine { 0 } else { usual });
         pactfs_net::keep_idle_connections(KEPT_IDLE_CONNECTIONS);
         let heart = pactfs_host::vital_runtime();
         let network = Arc::new(TlsNetwork::on_tokio(&self.config.credentials, heart.clone())?.outwaiting_cuts());

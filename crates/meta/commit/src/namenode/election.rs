@@ -96,7 +96,8 @@ impl NamenodeMachine {
     fn place_in_line(&self) -> u32 {
         let order = |process: Process, report: &PeerReport| {
             let disk = report.disk.filter(|disk| disk.fitness.can_write())?;
-            let is_cut_off = self.is_cut_off(report.datanodes_in_touch);
+            let is_cut_off =
+                (self.is_cut_off(report.datanodes_in_touch), self.has_less_reach(report.datanodes_in_reach));
             Some((disk.fitness != Fitness::Fit, is_cut_off, Reverse(disk.standing.log_epoch), process.name))
         };
         let ours = order(self.cx.me, &self.report());

@@ -384,6 +384,7 @@ impl NamenodeMachine {
             learned_bytes: self.learned_bytes,
             stuttering: self.detector.doubted(&self.cx),
             datanodes_in_touch: self.handover.datanodes,
+            datanodes_in_reach: self.handover.datanodes_in_reach,
             starvation: self.starvation.share,
         }
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use pactfs_types::NodeName;
 
 use super::NamenodeMachine;
-use crate::message::Fitness;
+use crate::handover::{PARTIAL_CUT_PATIENCE, PARTIAL_CUT_REST, worthwhile};
+use crate::message::{Fitness, PeerReport};
 use crate::packet_loss::WINDOW;
 use crate::starvation::{OFFICE_SUSPECTED_FOR, STARVED_SHARE};
 use crate::{MEMBERS_MIN, outliers, starvation};
@@ -84,18 +85,26 @@ impl NamenodeMachine {
         }
     }
 
-    pub fn set_datanodes_in_touch(&mut self, count: u32) {
-        self.handover.datanodes = count;
+    pub fn set_datanodes_in_touch(&mut self, in_touch: u32, in_reach: u32) {
+        (self.handover.datanodes, self.handover.datanodes_in_reach) = (in_touch, in_reach);
+    }
+
+    fn fit_peers(&self) -> impl Iterator<Item = &PeerReport> {
+        let reports = self.detector.reachable().map(|heard| &heard.report);
+        reports.filter(|report| report.disk.is_some_and(|disk| disk.fitness == Fitness::Fit))
+    }
+
+    /// Whether a namenode that `in_reach` datanodes can reach is a worse coordinator for that than some fit one.
+    pub(super) fn has_less_reach(&self, in_reach: u32) -> bool {
+        let ours = (self.fitness() == Fitness::Fit).then_some(self.handover.datanodes_in_reach);
+        self.fit_peers().map(|it| it.datanodes_in_reach).chain(ours).any(|most| most >= in_reach + worthwhile(most))
     }
 
     /// Whether a namenode that `count` datanodes can reach is cut off, to judge by the fit one that most can.
     pub(super) fn is_cut_off(&self, count: u32) -> bool {
-        let theirs = self.detector.reachable().map(|heard| &heard.report);
-        let is_fit = |fitness| fitness == Fitness::Fit;
-        let theirs = theirs.filter(|report| report.disk.is_some_and(|disk| is_fit(disk.fitness)));
-        let ours = is_fit(self.fitness()).then_some(self.handover.datanodes);
+        let ours = (self.fitness() == Fitness::Fit).then_some(self.handover.datanodes);
         // A write needs two.
-        theirs.map(|report| report.datanodes_in_touch).chain(ours).any(|most| most >= 2 && most / 2 >= count)
+        self.fit_peers().map(|report| report.datanodes_in_touch).chain(ours).any(|most| most >= 2 && most / 2 >= count)
     }
 
     pub(super) fn check_reach(&mut self, passed: Duration) {
@@ -103,6 +112,19 @@ impl NamenodeMachine {
         self.handover.cut_off_for = if is_cut_off { self.handover.cut_off_for + passed } else { Duration::ZERO };
         if self.handover.cut_off_for > 2 * self.cx.settings.silence {
             self.stand_down("far more datanodes can reach another");
+        }
+        // A peer's reach still counts datanodes that have just died, but those do not ask it who the coordinator is.
+        let is_better = |peer: &PeerReport| {
+            let gain = peer.datanodes_in_reach.saturating_sub(self.handover.datanodes);
+            gain.min(peer.datanodes_in_touch) >= worthwhile(peer.datanodes_in_reach)
+        };
+        let is_partly_cut_off = self.coordinator.is_some() && self.fit_peers().any(is_better);
+        let handover = &mut self.handover;
+        handover.partly_cut_off_for =
+            if is_partly_cut_off { handover.partly_cut_off_for + passed } else { Duration::ZERO };
+        if handover.partly_cut_off_for > PARTIAL_CUT_PATIENCE && self.cx.now >= handover.rests_until {
+            handover.rests_until = self.cx.now + PARTIAL_CUT_REST;
+            self.stand_down("more datanodes can reach another");
         }
     }
 }

@@ -91,6 +91,7 @@ struct NamenodeState {
     coordinator: RwLock<Option<Arc<Coordinator>>>,
     took_over: Notify,
     callers: Callers,
+    pollers: Callers,
     job_calls: Mutex<JobCalls>,
     as_member: MemberState,
     restoring: Restoring,
@@ -136,7 +137,8 @@ impl Namenode {
             config: Arc::new(config),
             coordinator: RwLock::new(None),
             took_over: Notify::new(),
-            callers: Callers::default(),
+            callers: Callers::in_touch(),
+            pollers: Callers::in_reach(),
             job_calls: Mutex::default(),
             restoring: Restoring::default(),
         });
@@ -233,7 +235,8 @@ impl NamenodeState {
     async fn count_callers(self: Arc<Self>) {
         loop {
             self.host.sleep(callers::COUNT_EVERY).await;
-            self.replica.set_datanodes_in_touch(self.callers.count(self.host.now()));
+            self.replica
+                .set_datanodes_in_touch(self.callers.count(self.host.now()), self.pollers.count(self.host.now()));
             self.reserve.stand_by(&self.replica.namenodes().addresses());
         }
     }
@@ -257,7 +260,9 @@ impl NamenodeState {
             Err(_) if matches!(call.request, Request::AwaitReign { .. }) => {}
             Err(revoked) => return Err(revoked.into()),
             // Datanodes ask this of every namenode, whether or not they can reach the coordinator.
-            Ok(()) if matches!(call.request, Request::Revocations { .. }) => {}
+            Ok(()) if matches!(call.request, Request::Revocations { .. }) => {
+                self.pollers.note(&call.peer, || self.host.now())
+            }
             Ok(()) => self.callers.note(&call.peer, || self.host.now()),
         }
         if call.peer.role == Role::Gateway {

@@ -34,6 +34,8 @@ use crate::txn_table;
 /// For a namenode that may have room. It is less than a client's usual timeout, so that the client hears why.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(20);
 const ROOM_LOOK_GAP: Duration = Duration::from_millis(250);
+/// A holder gives way within a second, unless it writes under a lock.
+const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Going through a transaction of this size takes the sequencer well under a millisecond.
 const REPEATED_BRIEFLY_BYTES_MAX: usize = 256 << 10;
 /// How often a transaction that we may run again loses before it runs alone, where it cannot.
@@ -98,7 +100,7 @@ impl Coordinator {
         let is_large = pending.progress.transaction.as_ref().is_some_and(|it| it.bytes() > REPEATED_BRIEFLY_BYTES_MAX);
         let (mut is_long, mut is_first_pass) = (pending.progress.has_asked && is_large, true);
         // The first keeps its place, so that it waits again only for those who came before it.
-        let mut claims = Vec::new();
+        let (mut claims, mut patience) = (Vec::new(), LEASE_PATIENCE);
         let mut turn = None;
         loop {
             let open = &pending.open;
@@ -148,8 +150,8 @@ impl Coordinator {
                 PassResult::Waits(Wait::Long | Wait::Staging) => is_long = true,
                 PassResult::Waits(Wait::Room) => self.host.sleep(ROOM_LOOK_GAP).await,
                 PassResult::Waits(Wait::Lease(claim)) => {
-                    self.while_open(&pending.open, claim.files_are_free()).await?;
                     claims.push(claim);
+                    Box::pin(self.while_open(&pending.open, self.await_leases(&mut claims, &mut patience))).await?;
                 }
                 PassResult::Waits(Wait::Turn(place)) => {
                     self.while_open(&pending.open, held_back.insert(place).turn_is_over()).await?;
@@ -179,6 +181,19 @@ impl Coordinator {
             _ = open.ended.wait() => Ok(None),
             waited = waiting => Ok(Some(waited)),
             _ = self.leadership.deposed() => Err(Deposed),
+        }
+    }
+
+    /// Waits until the files of the last claim are free. A holder that keeps one under a lock may need another of them before it
+    /// lets go, so after a while the claims are kept on that one only. The patience then doubles, lest the commit starve.
+    async fn await_leases(&self, claims: &mut [Claim], patience: &mut Duration) {
+        let last = claims.len() - 1;
+        if self.host.timeout(*patience, claims[last].files_are_free()).await.is_err()
+            && let Some(awaited) = claims[last].awaited_file()
+        {
+            *patience *= 2;
+            claims.iter_mut().for_each(|claim| claim.keep_only(awaited));
+            claims[last].files_are_free().await;
         }
     }
 
@@ -255,9 +270,9 @@ impl Coordinator {
         let (user, turn_max) = (holder.user.clone(), self.config.turn_max);
         let Some(queue) = self.turns.queue_for(losses, &user) else { return Ok(None) };
         // Or it could spend its turn waiting for a lease, whose holder's own commit it holds back.
-        let claim = self.file_leases.claim(losses.files.iter().copied(), Some(client), None);
+        let mut claim = self.file_leases.claim(losses.files.iter().copied(), Some(client), None);
         let queueing = async {
-            claim.files_are_free().await;
+            self.await_leases(std::slice::from_mut(&mut claim), &mut { LEASE_PATIENCE }).await;
             self.host.timeout(turn_max, queue.lock_owned()).await
         };
         let Some(Ok(head_of_queue)) = self.while_open(holder, queueing).await? else { return Ok(None) };
