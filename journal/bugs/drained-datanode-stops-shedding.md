@@ -1,11 +1,13 @@
-# A drained datanode that still runs stops shedding (open)
+# A drained datanode that still ran stopped shedding
 
-**Showed.** One of four equal datanodes was drained and left running. The others had 2% free and refused an 8 MiB file. A scheduled snapshot that kept 40% of their bytes was not shed until the drained one was stopped and forgotten.
+**Showed.** One of four equal datanodes was drained and left running. The others had 2% free and refused an 8 MiB file. A scheduled snapshot that kept 40% of their bytes was not shed.
 
-**Cause.** `shortage` uses `space_with_absent`, which counts a drained datanode's room as free.
+**Cause.** A drained datanode's room counted as free.
 
-**Fix.** None has been tried. Only the room of datanodes that stay should count.
+**Fix.** It no longer counts.
 
-**Test.** [A script](../../bugs/open/drained-datanode-stops-shedding).
+**Cost.** None.
+
+**Test.** `room_counts_only_where_blocks_can_have_it`, which failed before.
 
 **Found by.** An independent test of the fixes to snapshots' room.

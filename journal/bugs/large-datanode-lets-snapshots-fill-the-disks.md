@@ -1,11 +1,13 @@
-# One large datanode lifts the bound on a user's snapshots (open)
+# One large datanode lifted the bound on a user's snapshots
 
-**Showed.** One datanode had 4 GiB and three had 160 MiB, all in service. A user with a quota of 16 MiB kept 228 MiB in snapshots and filled the three. Nobody could write.
+**Showed.** One datanode had 4 GiB and three had 160 MiB. A user with a quota of 16 MiB kept 228 MiB in snapshots and filled the three. Nobody could write.
 
-**Cause.** `hoard_bounds` divides the sum of all free room by the number of copies. A block needs two datanodes, so room that only one has cannot be used.
+**Cause.** All free room was added up. A block needs two machines, so room that only one has cannot be used.
 
-**Fix.** None has been tried. No datanode, or machine, should count for more than the others can match.
+**Fix.** The roomiest machine counts for no more than the rest together, in that bound and in shedding.
 
-**Test.** [A script](../../bugs/open/large-datanode-lets-snapshots-fill-the-disks).
+**Cost.** On such a cluster the bound comes sooner.
+
+**Test.** `room_counts_only_where_blocks_can_have_it`, which failed before.
 
 **Found by.** An independent test of the fixes to snapshots' room.
