@@ -4,7 +4,7 @@
 
 **Cause.** It gave way only if a peer was called by twice as many datanodes. Those that are content call no peer, so that took a cut of two thirds.
 
-**Fix.** It also gives way if a fit peer can be reached by more datanodes, two and one in 32 at least, for 5 s with no break. [The options](../waits.md#a-coordinator-that-some-cannot-reach).
+**Fix.** It also gives way if a fit peer can be reached by more datanodes, two and one in 32 at least, for 17 s with no break. So work still waits about 20 s, and no longer for the whole cut. [The options](../waits.md#a-coordinator-that-some-cannot-reach).
 
 **Cost.** A failover, at most once in ten minutes for each namenode. Heartbeats have a new field, in format 9. Machines with no datanode are not counted.
 

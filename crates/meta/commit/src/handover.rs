@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
-/// A cut that parts only some datanodes from the coordinator must last this long, with no break.
-pub const PARTIAL_CUT_PATIENCE: Duration = Duration::from_secs(5);
+/// A cut that parts only some datanodes from the coordinator must last this long, with no break. A peer's reach may count
+/// datanodes that have died, for a little less.
+pub const PARTIAL_CUT_PATIENCE: Duration = Duration::from_secs(17);
 /// A namenode gives way for that only once in this time, so a link that flaps cannot keep the office going round.
 pub const PARTIAL_CUT_REST: Duration = Duration::from_secs(600);
 

@@ -48,7 +48,7 @@ fn a_coordinator_that_a_quarter_of_the_datanodes_cannot_reach_gives_way_once() {
     play_adjusted(3, twelve_machines, |world| async move {
         let (client, _polls) = start_polling(&world).await;
         let _cut = cut(&world, vec![coordinator(&world)], 0..3);
-        world.host.sleep(15 * SECOND).await;
+        world.host.sleep(25 * SECOND).await;
         let status = client.status().await.unwrap();
         assert_eq!(status.datanodes_live, 12);
         world.host.sleep(60 * SECOND).await;

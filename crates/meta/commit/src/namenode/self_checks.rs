@@ -113,16 +113,15 @@ impl NamenodeMachine {
         if self.handover.cut_off_for > 2 * self.cx.settings.silence {
             self.stand_down("far more datanodes can reach another");
         }
-        // A peer's reach still counts datanodes that have just died, but those do not ask it who the coordinator is.
-        let is_better = |peer: &PeerReport| {
-            let gain = peer.datanodes_in_reach.saturating_sub(self.handover.datanodes);
-            gain.min(peer.datanodes_in_touch) >= worthwhile(peer.datanodes_in_reach)
-        };
+        let ours = self.handover.datanodes;
+        let is_better = |peer: &PeerReport| peer.datanodes_in_reach >= ours + worthwhile(peer.datanodes_in_reach);
+        // Reports also come late if we are only busy, but polls do not stop for that.
+        let misses_polls = self.has_less_reach(self.handover.datanodes_in_reach);
         let is_partly_cut_off = self.coordinator.is_some() && self.fit_peers().any(is_better);
         let handover = &mut self.handover;
         handover.partly_cut_off_for =
             if is_partly_cut_off { handover.partly_cut_off_for + passed } else { Duration::ZERO };
-        if handover.partly_cut_off_for > PARTIAL_CUT_PATIENCE && self.cx.now >= handover.rests_until {
+        if handover.partly_cut_off_for > PARTIAL_CUT_PATIENCE && misses_polls && self.cx.now >= handover.rests_until {
             handover.rests_until = self.cx.now + PARTIAL_CUT_REST;
             self.stand_down("more datanodes can reach another");
         }
