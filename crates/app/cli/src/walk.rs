@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use pactfs_client::Files;
 use pactfs_types::drafts::{is_draft_folder, is_draft_name};
 use pactfs_types::op::{Detail, Entry, Fields, Kind, Listing};
-use pactfs_types::{ErrorKind, FsPath, NAME_BYTES_MAX, PATH_BYTES_MAX, Result};
+use pactfs_types::{ErrorKind, FsPath, PATH_BYTES_MAX, Result};
 
 use crate::output;
 
@@ -17,7 +17,8 @@ const PAGES_AT_ONCE: usize = 32;
 pub struct Folder {
     /// The root is 0. The others count on from there, in the order in which they are visited.
     pub number: usize,
-    /// It reaches the folder within this transaction, and has room for one more name.
+    /// It reaches the folder within this transaction, and has room for each name in it. It is the folder's own path unless that, or
+    /// one above it, has no such room. Only then is it a held one, by which nothing can be changed.
     pub path: FsPath,
 }
 
@@ -55,20 +56,24 @@ async fn walk_except(
     leaves_out: impl Fn(&Folder, &Entry) -> bool,
     mut visit: impl FnMut(&Folder, Entry),
 ) -> Result<()> {
-    let fetch = async |(mut folder, after): (Folder, Option<String>)| {
-        if folder.path.as_str().len() + 1 + NAME_BYTES_MAX > PATH_BYTES_MAX {
-            folder.path = files.hold_folder(&folder.path).await?;
+    let fetch = async |(mut folder, after): (Folder, Option<String>)| match files
+        .list_page(&folder.path, after, detail)
+        .await
+    {
+        Err(error)
+            if error.kind == ErrorKind::Denied
+                && folder.number > 0
+                && folder.path.name().is_some_and(is_draft_name) =>
+        {
+            note_draft(&folder.path);
+            Ok((folder, Listing { entries: Vec::new(), more: false }))
         }
-        match files.list_page(&folder.path, after, detail).await {
-            Err(error)
-                if error.kind == ErrorKind::Denied
-                    && folder.number > 0
-                    && folder.path.name().is_some_and(is_draft_name) =>
-            {
-                note_draft(&folder.path);
-                Ok((folder, Listing { entries: Vec::new(), more: false }))
+        Err(error) => Err(error),
+        Ok(page) => {
+            if page.entries.iter().any(|it| folder.path.as_str().len() + 1 + it.name.len() > PATH_BYTES_MAX) {
+                folder.path = files.hold_folder(&folder.path).await?;
             }
-            page => page.map(|page| (folder, page)),
+            Ok((folder, page))
         }
     };
     let mut unlisted = vec![(Folder { number: 0, path: root.clone() }, None)];

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pactfs_records::{KeySample, Partition};
 use pactfs_types::format::Since;
+use pactfs_types::used_rows::digest;
 use pactfs_types::used_rows::{NoteOfRows, ReadRow, UsedRows};
 use pactfs_types::{Error, Format, InodeId, NodeName, Result, wire};
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,19 @@ impl Win {
     /// The entry of `machine_paths` for a link's target that the machine lacks. No path begins so.
     pub fn missing_path(target: &str) -> String {
         format!("!{target}")
+    }
+
+    /// They take 18 bytes each of a record's note.
+    pub const DIGESTED_PATHS_MAX: usize = 4000;
+
+    /// The entry of `machine_paths` for a file, where those are too many to be listed whole. No path begins so.
+    pub fn digested_path(path: &str) -> String {
+        format!("#{:016x}", digest(&path))
+    }
+
+    /// The digest of the path that an entry of `machine_paths` stands for.
+    pub fn digest_of_entry(entry: &str) -> u64 {
+        entry.strip_prefix('#').and_then(|hex| u64::from_str_radix(hex, 16).ok()).unwrap_or_else(|| digest(&entry))
     }
 
     /// Decodes a "won" record's note. A run that has a record is saved, whatever the note says.

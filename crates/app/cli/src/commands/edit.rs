@@ -3,8 +3,8 @@
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use pactfs_client::Files;
-use pactfs_types::FsPath;
-use pactfs_types::op::{AttributeChange, Detail, Fields, Kind, Op, Removal};
+use pactfs_types::op::{AttributeChange, Detail, Fields, Kind, Op, Removal, is_held_path};
+use pactfs_types::{FsPath, PATH_BYTES_MAX};
 
 use crate::units;
 use crate::walk::walk;
@@ -136,6 +136,11 @@ async fn change_tree(files: Files, root: &FsPath, change: &AttributeChange) -> p
     let mut paths = vec![Ok(root.clone())];
     if files.stat_fields(root, false, Fields::Basic).await?.kind == Kind::Dir {
         walk(&files, root, Detail::Names, |folder, entry| paths.push(folder.path.join(&entry.name))).await?;
+    }
+    if paths.iter().flatten().any(is_held_path) {
+        let why =
+            format!("{root} holds a path of over {PATH_BYTES_MAX} bytes, so nothing was changed; move that up first");
+        return Err(pactfs_types::Error::invalid(why));
     }
     for paths in paths.chunks(CHANGES_AT_ONCE) {
         let step = paths.iter().map(|path| Ok(Op::SetAttributes { path: path.clone()?, change: change.clone() }));

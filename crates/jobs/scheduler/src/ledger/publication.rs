@@ -242,18 +242,18 @@ pub(crate) async fn check_no_link_dangles(submitter: &Client, job: &Job) -> Resu
     Ok(())
 }
 
-/// A search of a job's unpublished output for links. Each folder is tagged with the path that it will have.
+/// A search of a job's unpublished output for links. Each folder is tagged with the path that it will have, unless that is too long.
 struct OutputWalk {
-    unlisted: Lister<FsPath>,
+    unlisted: Lister<Option<FsPath>>,
     /// Tasks may leave folders that even their owner cannot list. It opens them in `opening`, which it never commits.
-    opened: Lister<FsPath>,
+    opened: Lister<Option<FsPath>>,
     opening: Transaction,
 }
 
 impl OutputWalk {
     async fn new(submitter: &Client, job: &Job) -> Result<Self> {
         let (mut unlisted, opened) = (Lister::new(Detail::Names), Lister::new(Detail::Names));
-        unlisted.push(job.id.out(), job.spec.output.clone());
+        unlisted.push(job.id.out(), Some(job.spec.output.clone()));
         Ok(Self { unlisted, opened, opening: submitter.begin().await? })
     }
 
@@ -277,11 +277,13 @@ impl OutputWalk {
             for ListedPage { folder, tag: published, entries } in pages {
                 // The job may have ended.
                 for entry in unless_refused(entries)?.unwrap_or_default() {
-                    let (Ok(path), Ok(lasting)) = (folder.join(&entry.name), published.join(&entry.name)) else {
-                        continue;
-                    };
+                    let Ok(path) = folder.join(&entry.name) else { continue };
+                    let lasting = published.as_ref().and_then(|published| published.join(&entry.name).ok());
                     match entry.kind {
-                        Kind::Symlink => links.push((path, lasting)),
+                        Kind::Symlink => match lasting {
+                            Some(lasting) => links.push((path, lasting)),
+                            None => check_leads_somewhere_now(now, &path).await?,
+                        },
                         Kind::Dir => self.unlisted.push(path, lasting),
                         Kind::File | Kind::Fifo | Kind::Socket => {}
                     }
@@ -292,10 +294,22 @@ impl OutputWalk {
     }
 }
 
+/// For a link that will lie too deep for any path, and so cannot be followed in the rehearsal.
+async fn check_leads_somewhere_now(now: &Files, link: &FsPath) -> Result<()> {
+    unless_refused(now.stat(link).await)?.map(drop).ok_or_else(|| {
+        let name = link.name().unwrap_or_default();
+        Error::invalid(format!(
+            "the link {name} would have too long a path to be followed, and may lead nowhere; give the output a shorter path"
+        ))
+    })
+}
+
 fn dangles(link: &FsPath, end: &FsPath) -> Error {
     Error::invalid(format!(
         "{link:.200} is a link to {end:.200}, which you cannot reach in pactfs or on its task's machine, so it would lead nowhere; \
-         copy the file or leave the link out. A link to a machine's file must name it in full, within the workers' --machine-folders"
+         copy the file or leave the link out. A link to a machine's file must name it in full, within the workers' --machine-folders, \
+         or be among the first {} that its task's `outputs` have to older files",
+        Win::DIGESTED_PATHS_MAX
     ))
 }
 

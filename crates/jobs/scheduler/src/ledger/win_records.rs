@@ -9,7 +9,6 @@ use pactfs_job_api::job::{Job, TaskId};
 use pactfs_job_api::reads::{Commit, History};
 use pactfs_job_api::win::Win;
 use pactfs_types::op::{Answer, Detail, Entry, Kind, Listing, Op, PAGE_MAX};
-use pactfs_types::used_rows::digest;
 use pactfs_types::{Error, FsPath, Result, TxnId};
 use rustc_hash::FxHashSet;
 
@@ -127,7 +126,7 @@ pub(super) async fn read_machine_paths(files: &Files, job: &Job) -> Result<Optio
             let Some(own) = Win::from_note(entry.note.as_deref().unwrap_or_default())?.machine_paths else {
                 return Ok(None);
             };
-            paths.extend(own.iter().map(digest).take(MACHINE_PATHS_MAX - paths.len()));
+            paths.extend(own.iter().map(|entry| Win::digest_of_entry(entry)).take(MACHINE_PATHS_MAX - paths.len()));
         }
         after = entries.last().filter(|_| more).map(|last| last.name.clone());
         if after.is_none() {

@@ -39,7 +39,7 @@ const FILES_AT_ONCE: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
 const SMALL_BYTES_MAX: u64 = 4 << 20;
 const ENTRIES_PER_REQUEST: usize = 512;
-/// They go into the task's record.
+/// They go into the task's record. Beyond this only their digests do.
 const OLDER_TARGETS_BYTES_MAX: usize = 32 << 10;
 
 /// As on Linux.
@@ -87,13 +87,12 @@ pub(crate) fn older_targets(
     // We must never enter a mount that we serve.
     let is_plain =
         |it: &&Path| it.is_absolute() && !it.starts_with(&places.worker) && it.iter().all(|name| name != "..");
-    let mut bytes = 0;
-    let fits = |target: &&Path| {
-        bytes += target.as_os_str().len();
-        bytes <= OLDER_TARGETS_BYTES_MAX
-    };
     let older = BTreeSet::from_iter(targets.filter(is_plain)).into_iter().filter(|it| folder.machine_had(it, began));
-    older.take_while(fits).map(Path::to_owned).collect()
+    let older = Vec::from_iter(older.take(Win::DIGESTED_PATHS_MAX).map(|it| PathBuf::from_iter(it.components())));
+    if older.iter().map(|target| target.as_os_str().len()).sum::<usize>() <= OLDER_TARGETS_BYTES_MAX {
+        return older;
+    }
+    older.iter().map(|target| Win::digested_path(&target.to_string_lossy()).into()).collect()
 }
 
 /// Those that this machine lacks, or [a stand-in](Win::ALL_MISSING) if a record has no room for them. It blocks.

@@ -25,6 +25,7 @@ mod joining;
 mod lasting;
 mod late_cancelling;
 mod limits;
+mod links_at_size;
 mod logs;
 mod long_sessions;
 mod lost_runs;
