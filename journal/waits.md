@@ -47,8 +47,10 @@ A datanode asks the other namenodes only when its reports go unanswered. So thei
 | Count stranded clients and workers | Any user could unseat the coordinator. |
 | **Also count the datanodes' polls for revocations**, which go to every namenode | No new messages. But it is 16 s late, so for that long a rack that lost power looks like a cut. |
 
-We first gave way after 5 s, if enough stranded datanodes were calling the peer all that time. In the simulator that never happened: they call only every few seconds. To accept any such call would have
+We first gave way after 5 s, if enough stranded datanodes were calling the peer all that time. But they call only every few seconds. To accept any such call would have
 unseated a coordinator that is busy because a rack has just died, since datanodes then call the peers too. So we wait until the polls can be trusted.
+
+Neither rule fired at first, for another reason: namenodes encoded their messages in format 1, which drops a new field in silence. They now use their connection's.
 
 The cut must last 17 s with no break, and a namenode gives way for this once in ten minutes. So a link that flaps more quickly costs nothing, and one that flaps slowly costs a few failovers in that time.
 It has been run only in the simulator, with twelve datanodes.

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use pactfs_commit::{Epoch, Message, Process, View};
 use pactfs_job_api::protocol;
 use pactfs_types::coordinator::{Execute, Grant, Held, Refusal, Request, Response, Start};
-use pactfs_types::{Formats, NodeName, wire};
+use pactfs_types::{Formats, NodeName};
 use rustc_hash::FxBuildHasher;
 
 use crate::check::decisions::Decisions;
@@ -178,7 +178,7 @@ impl Wiretap {
 
     /// For a step of a view change, also the epoch.
     fn hear_peer(&mut self, passage: &Passage<'_>) -> Result<(Option<Moment>, Option<Epoch>), String> {
-        let (incarnation, message) = wire::decode(&passage.frame.head).expect("peers send messages");
+        let (incarnation, message) = Formats::KNOWN.newest.decode(&passage.frame.head).expect("peers send messages");
         self.decisions.hear(Process { name: passage.from, incarnation }, &message)?;
         let (moment, epoch) = match message {
             Message::Heartbeat { .. } => (Moment::Heartbeat, None),

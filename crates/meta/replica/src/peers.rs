@@ -204,8 +204,9 @@ impl Peers {
     /// Sends queued messages until the connection closes, or its peer has been silent for so long that TCP's own
     /// back-off would delay recovery from a cut.
     async fn carry(&self, dialer: &mut LinkDialer, mut connection: Connection, node: &impl Node) {
+        let format = connection.format;
         let send = |message| {
-            let head = wire::encode(&(self.me.incarnation, message));
+            let head = format.encode(&(self.me.incarnation, message));
             connection.sender.send(Frame { call: ONE_WAY, head, ..Frame::default() });
         };
         let sending = async {
@@ -275,7 +276,9 @@ impl Peers {
         let is_namenode = connection.peer.role == Role::Namenode;
         if is_namenode || self.is_arbiter(self.me.name) {
             let Some(frame) = connection.receiver.receive().await else { return };
-            if is_namenode && let Ok((_, Message::Namenodes(list))) = wire::decode::<(Incarnation, _)>(&frame.head) {
+            if is_namenode
+                && let Ok((_, Message::Namenodes(list))) = connection.format.decode::<(Incarnation, _)>(&frame.head)
+            {
                 return self.namenodes.adopt(*list);
             }
             if let Some(referral) = self.referral(&frame) {
@@ -334,7 +337,7 @@ impl Peers {
                 }
                 continue;
             }
-            match wire::decode::<(Incarnation, Message)>(&frame.head) {
+            match connection.format.decode::<(Incarnation, Message)>(&frame.head) {
                 Ok((_, Message::Namenodes(list))) if is_namenode => self.namenodes.adopt(*list),
                 Ok((incarnation, message)) if is_namenode || message.may_come_from_arbiter() => {
                     node.step(Event::Received { from: Process { name, incarnation }, message });

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::rig::{Rig, check_says};
-use crate::support::Cluster;
 
 fn folders(count: usize) -> String {
     format!("/{:0199}", 0).repeat(count)
@@ -33,19 +32,16 @@ fn a_task_may_leave_thousands_of_links_to_its_machines_older_files() {
     rig.sh(&format!("cd {}; mkdir reference; seq -f reference/contig-%05g.fa 1000 | xargs touch", rig.local.display()));
     // A file counts as older only by whole seconds.
     std::thread::sleep(Duration::from_secs(3));
-    rig.run(
-        "farm",
-        "/in",
-        "map.command = 'mkdir links; ln -s $LOCAL/reference/* links; echo'\nmap.outputs = ['links']",
-    );
+    let stages = "map.command = 'mkdir links; ln -s $LOCAL/reference/* links'\nmap.outputs = ['links']";
+    rig.sh(&format!("pactfs job run {}", rig.spec("farm", "/in", stages)));
     assert_eq!(rig.sh("pactfs ls /out/farm/links | wc -l"), "1000\n");
 }
 
 #[test]
 fn a_tree_with_a_path_near_the_limit_can_be_changed_and_one_beyond_it_is_refused() {
-    let (cluster, deep) = (Cluster::new(), folders(20));
-    cluster.sh(&format!("echo ACGT | pactfs put - /run{deep}/reads; pactfs chmod -R 700 /run"));
-    check_says(&cluster.sh(&format!("pactfs ls -l /run{deep}")), &["rwx------"]);
-    cluster.sh(&format!("pactfs mkdir /top; pactfs mv /run /top{}", folders(1)));
-    check_says(&cluster.try_sh("pactfs chmod -R 755 /top").stderr, &["over 4096 bytes"]);
+    let (rig, deep) = (Rig::new(1, 1), folders(20));
+    rig.sh(&format!("echo ACGT | pactfs put - /run{deep}/reads; pactfs chown -R bob /run"));
+    check_says(&rig.sh(&format!("pactfs ls -l /run{deep}")), &["bob"]);
+    rig.sh(&format!("pactfs mkdir /top; pactfs mv /run /top{}", folders(1)));
+    check_says(&rig.try_sh("pactfs chown -R ann /top").stderr, &["over 4096 bytes"]);
 }
