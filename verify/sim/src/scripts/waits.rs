@@ -37,7 +37,7 @@ async fn make_files(client: &Client, files: &[&str]) {
 
 async fn try_to_lease(client: &Client, file: &str) -> Option<FileLease> {
     let inode = client.stat(&path(file)).await.unwrap().inode;
-    client.take_lease(&path(file), inode, SECOND).await.ok()?.ok()
+    client.take_lease(&path(file), inode, None, SECOND).await.ok()?.ok()
 }
 
 /// The first answer tells of any recall since the last.
@@ -65,11 +65,12 @@ async fn patching(client: &Client, files: &[&str]) -> Transaction {
 fn a_commit_that_waits_for_a_lease_lets_its_holder_commit() {
     play_adjusted(4, tiny_permits, |world| async move {
         let (mount, other) = (world.client(Role::User), world.client(Role::User));
-        make_files(&mount, &["/f"]).await;
+        make_files(&mount, &["/f", "/g"]).await;
         let (waiting, lease) = (patching(&other, &["/f"]).await, try_to_lease(&mount, "/f").await.unwrap());
         let giving_way = async {
             world.host.sleep(SECOND).await;
-            patching(&mount, &["/f"]).await.commit().await.unwrap();
+            // Only a real mount's commit passes its own lease. One to another file needs the same permits.
+            patching(&mount, &["/g"]).await.commit().await.unwrap();
             mount.tend_leases(Vec::new(), vec![lease]).await.unwrap();
         };
         join(waiting.commit(), giving_way).await.0.unwrap();
