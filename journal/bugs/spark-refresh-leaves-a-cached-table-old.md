@@ -8,6 +8,6 @@
 
 **Cost.** One more listing of a cached table.
 
-**Test.** `test_a_cached_table_that_has_been_written_to_is_refreshed_and_truncated`. The same statements gave old rows before, in a script.
+**Test.** `test_a_cached_table_that_has_been_written_to_is_refreshed_and_truncated`. It failed before.
 
 **Found by.** `test_random_statements_leave_the_rows_that_they_do_on_a_disk`, which met it in our `TRUNCATE TABLE`.

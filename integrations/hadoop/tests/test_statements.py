@@ -158,6 +158,24 @@ def test_files_get_their_partitions_default_acl_as_one_made_by_hand_does(spark, 
 
 
 @one_catalog
+@pytest.mark.parametrize("mode", ["static", "dynamic"])
+@pytest.mark.parametrize("closing", ["o::-", "g:guests:-,d:g:guests:-"])
+def test_an_overwrite_leaves_a_closed_folder_closed(spark, cluster, table, mode, closing):
+    def load(reads):
+        rows = spark.sql(f"select {reads} as reads, 1 as study")
+        rows.write.option("partitionOverwriteMode", mode).partitionBy("study").csv(f"file://{table}", "overwrite")
+
+    load(1)
+    closed = f"/{table.name}" + "/study=1" * (mode == "dynamic")
+    cluster.run("pactfs", "setfacl", "-m", closing, closed)
+    rights = cluster.run("pactfs", "getfacl", closed)
+    load(2)
+    [file] = table.glob("study=1/*")
+    assert (cluster.run("pactfs", "getfacl", closed), file.read_text()) == (rights, "2\n")
+    assert ("guests" in cluster.run("pactfs", "getfacl", f"/{file.relative_to(cluster.files)}")) == ("guests" in closing)
+
+
+@one_catalog
 def test_rows_for_a_closed_partition_of_an_open_table_are_staged_in_private(spark, table):
     (table / "study=1").mkdir(0o700, parents=True)
     home = str(table.parent)

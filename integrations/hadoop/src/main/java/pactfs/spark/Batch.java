@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,30 +95,14 @@ final class Batch implements AutoCloseable {
 
   /** Commits all of the requests or none. If it throws anything but {@link UnknownOutcome}, it is none. */
   void transact(List<Request> requests) {
-    retrying(() -> runAll(requests));
+    transact(List.of(), requests);
   }
 
-  /** Removes all that the folder holds at one moment, as {@link #transact} would. */
-  void empty(String folder) {
-    retrying(() -> {
-      JsonNode failure = run(List.of(Request.mkdirs(folder)));
-      send(Map.of("op", "list", "path", folder, "txn", LABEL));
-      JsonNode listed = receive();
-      List<Request> removals = new ArrayList<>();
-      listed.path("names").forEach(name -> removals.add(Request.removeIfPresent(folder + "/" + name.asText())));
-      return failure != null ? failure : listed.path("ok").asBoolean() ? runAll(removals) : listed;
-    });
-  }
-
-  /** What a transaction does before its commit. It returns the first reply that failed, or null. */
-  private interface Work {
-    JsonNode run() throws IOException;
-  }
-
-  private void retrying(Work work) {
+  /** Removes all that each of the folders holds at one moment, and then goes on as {@link #transact}. Anything but a folder is removed. */
+  void transact(Collection<String> emptied, List<Request> requests) {
     try {
       for (int tries = 1; ; tries++) {
-        JsonNode failure = attempt(work);
+        JsonNode failure = attempt(emptied, requests);
         if (failure == null) {
           return;
         }
@@ -128,6 +113,18 @@ final class Batch implements AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error.getMessage(), error);
     }
+  }
+
+  private JsonNode empty(String folder) throws IOException {
+    send(Map.of("op", "stat", "path", folder, "txn", LABEL));
+    if (!receive().path("type").asText().equals("dir")) {
+      return run(List.of(Request.removeIfPresent(folder)));
+    }
+    send(Map.of("op", "list", "path", folder, "txn", LABEL));
+    JsonNode listed = receive();
+    List<Request> removals = new ArrayList<>();
+    listed.path("names").forEach(name -> removals.add(Request.removeIfPresent(folder + "/" + name.asText())));
+    return listed.path("ok").asBoolean() ? runAll(removals) : listed;
   }
 
   /** The reply to a {@code stat} of each path. They belong to no transaction, and so conflict with nothing. */
@@ -151,10 +148,14 @@ final class Batch implements AutoCloseable {
   }
 
   /** Returns null if it committed, and otherwise the first reply that failed. */
-  private JsonNode attempt(Work work) throws IOException {
+  private JsonNode attempt(Collection<String> emptied, List<Request> requests) throws IOException {
     send(Map.of("op", "begin", "txn", LABEL));
     JsonNode begun = receive();
-    JsonNode failure = begun.path("ok").asBoolean() ? work.run() : begun;
+    JsonNode failure = begun.path("ok").asBoolean() ? null : begun;
+    for (String folder : emptied) {
+      failure = failure == null ? empty(folder) : failure;
+    }
+    failure = failure == null ? runAll(requests) : failure;
     if (failure != null) {
       run(List.of(Request.of("abort")));
       return failure;

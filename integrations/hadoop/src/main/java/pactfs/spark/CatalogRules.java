@@ -32,7 +32,7 @@ import scala.jdk.javaapi.CollectionConverters;
 final class CatalogRules {
   private static final String SETTING = "spark.sql.hive.manageFilesourcePartitions=false";
   /** Spark's commands that are known to be right on a table whose partitions the catalog lacks. */
-  private static final Pattern ALLOWED = Pattern.compile("(Show\\w*|Describe\\w*|RefreshTable|Analyze(Table|Column)|Create(View|TableLike)"
+  private static final Pattern ALLOWED = Pattern.compile("(Show\\w*|Describe\\w*|RefreshTable|Analyze(Table|Column)|\\w*View\\w*|CreateTableLike"
       + "|DropTable|AlterTable(SetProperties|UnsetProperties|SerDeProperties|AddColumns|ChangeColumn\\w*|SetLocation|Rename))Command");
 
   private CatalogRules() {}

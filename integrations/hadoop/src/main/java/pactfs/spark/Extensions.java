@@ -67,7 +67,7 @@ public final class Extensions implements SparkSessionExtensionsProvider {
 
   /** What takes the place of one of Spark's commands. */
   private static Optional<? extends ExternalCommandRunner> runnerOf(LogicalPlan plan) {
-    if (plan instanceof RefreshTableCommand refresh) {
+    if (plan instanceof RefreshTableCommand refresh && !SparkSession.active().sessionState().catalog().isTempView(refresh.tableIdent())) {
       return CatalogRules.mountedTable(refresh.tableIdent()).map(Refresh::new);
     }
     return plan instanceof TruncateTableCommand truncate ? Truncation.of(truncate) : Optional.empty();

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What a folder passes on to the files that are made or copied in it. A file that is renamed there keeps its own. */
@@ -18,14 +18,14 @@ record Inheritance(String group, JsonNode copies, JsonNode coding, String defaul
   record Model(String folder, Optional<String> otherDefaultAcl) {}
 
   /**
-   * Those of {@code folders} that may pass on something other than {@code staging} does, once {@code removed} have gone.
+   * Those of {@code folders} that may pass on something other than {@code staging} does, once what is overwritten has gone.
    * Each comes with the folder that it takes after: itself, or the nearest one that stays if the commit makes it.
    */
-  static Map<String, Model> unlike(MountedPath staging, Collection<String> folders, Set<String> removed, Batch batch, Acls acls) {
+  static Map<String, Model> unlike(MountedPath staging, Collection<String> folders, Predicate<String> isRemoved, Batch batch, Acls acls) {
     Stream<String> asked = Stream.concat(Stream.of(staging.inPactfs()), folders.stream().flatMap(Inheritance::upwards));
     Map<String, JsonNode> stats = batch.statEach(asked.distinct().toList());
     Map<String, String> nearest = new HashMap<>();
-    folders.forEach(folder -> nearest.put(folder, upwards(folder).filter(path -> upwards(path).noneMatch(removed::contains))
+    folders.forEach(folder -> nearest.put(folder, upwards(folder).filter(isRemoved.negate())
         .filter(path -> !stats.get(path).path("error").asText().equals("not_found")).findFirst().orElse("/")));
     Stream<String> compared = Stream.concat(Stream.of(staging.inPactfs()), nearest.values().stream()).distinct();
     Map<String, String> defaults = acls.of(compared.filter(path -> stats.get(path).path("acl").asBoolean()).toList(), "default");

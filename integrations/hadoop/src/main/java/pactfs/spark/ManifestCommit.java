@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -186,13 +187,14 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
       requests.addAll(makeFolders(List.of(folder.parent().inPactfs()), model));
       requests.add(makeNewFolder(folder.inPactfs(), model));
     }
-    overwritten.forEach(path -> requests.add(Request.removeIfPresent(path)));
+    Set<String> emptied = guardingFolders(job);
+    overwritten.stream().filter(path -> !emptied.contains(path)).forEach(path -> requests.add(Request.removeIfPresent(path)));
     // If another job has made the output meanwhile, this one fails, and their files are not mixed.
     requests.addAll(isNew ? List.of(makeNewFolder(output.inPactfs(), model)) : makeFolders(List.of(output.inPactfs()), model));
     Map<String, String> places = new TreeMap<>();
     folders.forEach(folder -> places.put(folder, placeOf(folder)));
     requests.addAll(makeFolders(places.values(), model));
-    List<String> sources = restage(job, moves, places);
+    List<String> sources = restage(job, moves, places, emptied);
     for (int index = 0; index < moves.size(); index++) {
       Move move = moves.get(index);
       requests.add(Request.rename(sources.get(index), places.get(move.folder()) + "/" + move.name()));
@@ -202,11 +204,33 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
     requests.add(Request.removeIfPresent(staging.inPactfs()));
     try (MountRefresh refresh = new MountRefresh(staging); Batch batch = new Batch(job.getConfiguration())) {
-      batch.transact(requests);
+      batch.transact(emptied, requests);
       MountedWrite.noteCommit();
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());
     }
+  }
+
+  /**
+   * Those of the overwritten folders that keep somebody out or have an ACL. They are emptied, since a new folder would show
+   * the new rows to others. That takes a request for each name in them, and conflicts with appends, so the rest are removed.
+   */
+  private Set<String> guardingFolders(JobContext job) {
+    Set<String> guarding = new TreeSet<>();
+    if (!overwritten.isEmpty() && !isNew && !claimsPartition) {
+      try (Batch batch = new Batch(job.getConfiguration())) {
+        batch.statEach(List.copyOf(overwritten)).forEach((path, stat) -> {
+          if (!stat.path("ok").asBoolean() && !Set.of("not_found", "not_a_directory").contains(stat.path("error").asText())) {
+            throw new IllegalStateException("pactfs changed nothing: " + stat.path("message").asText());
+          }
+          boolean guards = stat.path("acl").asBoolean() || (stat.path("mode").asInt() & 055) != 055;
+          if (guards && stat.path("type").asText().equals("dir") && Inheritance.upwards(path).skip(1).noneMatch(overwritten::contains)) {
+            guarding.add(path);
+          }
+        });
+      }
+    }
+    return guarding;
   }
 
   /** A request cannot give a mode, but a copy of the empty folder {@code model} has that one's. */
@@ -225,10 +249,11 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
    * Gives each file what its folder passes on, by copying it within the staging folder, which moves no bytes. That is
    * done beforehand, since copies would make the commit larger than renames do. Returns where each file is now.
    */
-  private List<String> restage(JobContext job, List<Move> moves, Map<String, String> places) {
+  private List<String> restage(JobContext job, List<Move> moves, Map<String, String> places, Set<String> emptied) {
     try (Batch batch = new Batch(job.getConfiguration())) {
+      Predicate<String> isRemoved = path -> !emptied.contains(path) && Inheritance.upwards(path).anyMatch(overwritten::contains);
       Acls acls = new Acls(new Program(job.getConfiguration()));
-      Map<String, Model> models = Inheritance.unlike(staging, places.values(), overwritten, batch, acls);
+      Map<String, Model> models = Inheritance.unlike(staging, places.values(), isRemoved, batch, acls);
       Map<Model, String> twins = new HashMap<>();
       List<Request> pairs = new ArrayList<>();
       for (Model model : new HashSet<>(models.values())) {

@@ -33,15 +33,10 @@ record Truncation(CatalogTable table) implements ExternalCommandRunner {
   public String[] executeCommand(String command, CaseInsensitiveStringMap options) {
     SparkSession session = SparkSession.active();
     Path location = new Path(table.location());
-    MountedPath folder = MountedPath.of(location).orElseThrow();
-    MountedPath name = folder.nameOnSameMount(location, Set.of());
+    // As in an overwrite, a folder takes a link's place.
+    String folder = MountedPath.of(location).orElseThrow().nameOnSameMount(location, Set.of()).inPactfs();
     try (Batch batch = new Batch(session.sessionState().newHadoopConf())) {
-      if (name.equals(folder)) {
-        batch.empty(folder.inPactfs());
-      } else {
-        // As in an overwrite, a folder takes a link's place.
-        batch.transact(List.of(Request.remove(name.inPactfs()), Request.mkdir(name.inPactfs())));
-      }
+      batch.transact(List.of(folder), List.of(Request.mkdirs(folder)));
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the truncation may have committed: " + error.getMessage(), error.getCause());
     }
