@@ -75,6 +75,10 @@ class Executor(RemoteExecutor):
         # The thread that checks jobs also starts some again, and must not once they have been cancelled.
         self.restarting, self.is_cancelled = threading.Lock(), False
         self.left_behind = self.find_jobs_left_behind()
+        # A local rule does not pass through `run_job`.
+        for job in self.workflow.dag.needrun_jobs():
+            if self.left_behind and job.is_local:
+                self.cancel_jobs_left_behind(job)
         self.umask = os.umask(0o022)
         os.umask(self.umask)
         self.keep_records_here()
@@ -98,6 +102,13 @@ class Executor(RemoteExecutor):
                 for output in json.loads(description.read_text()).get("outputs", []):
                     names.setdefault(output, set()).add(description.stem)
         return names
+
+    def cancel_jobs_left_behind(self, job: Job) -> None:
+        for rival in {rival for output in self.paths_made_by(job) for rival in self.left_behind.pop(output, ())}:
+            self.cluster.cancel(rival)
+
+    def paths_made_by(self, job: Job) -> list[str]:
+        return list(filter(None, map(self.mount.path_of, outputs_of(job))))
 
     def get_job_exec_prefix(self, job: Job) -> str:
         return f"cd {shlex.quote(self.workflow.workdir_init)}"
@@ -168,11 +179,9 @@ class Executor(RemoteExecutor):
             if not any(is_flagged(file, flag) for flag in TRANSIENT):
                 self.prepare(file, own)
         inputs = {file for member in members_of(job) for file in member.input if not is_flagged(file, "ancient")}
-        outputs = list(filter(None, map(self.mount.path_of, outputs_of(job))))
-        for rival in {rival for output in outputs for rival in self.left_behind.pop(output, ())}:
-            self.cluster.cancel(rival)
+        self.cancel_jobs_left_behind(job)
         description = {
-            "outputs": outputs,
+            "outputs": self.paths_made_by(job),
             "inputs": sorted(filter(None, {self.mount.path_of(it) for file in inputs for it in (file, os.path.realpath(file))})),
             "receipt": str(self.folder / f"{name}.receipt"),
             "command": self.format_job_exec(job),

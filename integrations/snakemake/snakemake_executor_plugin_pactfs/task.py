@@ -50,7 +50,7 @@ def versions_of(paths: list[str], program: list[str]) -> dict[str, str]:
     answered = subprocess.run([*program, "batch"], input=requests, stdout=subprocess.PIPE, text=True, check=True)
     replies = [json.loads(line) for line in answered.stdout.split("\n") if line]
     for reply in replies:
-        if not reply["ok"] and reply["error"] not in ("not_found", "not_a_directory", "denied"):
+        if not reply["ok"] and reply["error"] not in ("not_found", "not_a_directory", "denied", "invalid"):
             raise OSError(reply["message"])
     return {reply["id"]: reply["version"] for reply in replies if reply["ok"]}
 

@@ -109,3 +109,21 @@ def test_submitting_all_jobs_at_once_is_refused(workflow):
     workflow.write('rule one:\n    output: touch("out")\n')
     assert "--immediate-submit" in workflow.run("--immediate-submit", "--notemp", code=1)
     assert workflow.jobs() == []
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [[], pytest.param(["--executor", "local"], marks=pytest.mark.xfail(reason="old-snakemake-job-overwrites-new", strict=True))],
+    ids=["local rule", "another executor"],
+)
+def test_a_job_that_a_killed_snakemake_left_is_cancelled_when_its_output_is_made_here(workflow, flags):
+    workflow.write(CALL)
+    first = workflow.start("--config", "genome=wrong", process_group=0)
+    workflow.await_held(first, "wrong")
+    os.killpg(first.pid, signal.SIGKILL)
+    workflow.write("localrules: call\n" + CALL)
+    workflow.free("right")
+    workflow.run(*flags, "--nolock", "--rerun-incomplete", "--config", "genome=right")
+    states = [job["state"] for job in workflow.jobs()]
+    workflow.free("wrong")
+    assert states == ["cancelled"]

@@ -89,7 +89,7 @@ def test_one_whose_input_never_rests_fails_and_stays_incomplete(workflow):
 
 
 def test_one_that_changes_its_own_input_runs_once(workflow):
-    workflow.write('rule add:\n    input: "a", "b"\n    output: touch("out")\n    shell: "echo x >> a; sed -i s/$/x/ b"\n')
+    workflow.write('rule add:\n    input: "a", "b", ".."\n    output: touch("out")\n    shell: "echo x >> a; sed -i s/$/x/ b"\n')
     assert shell("echo > a; echo > b", workflow.folder)
     workflow.run()
     assert [(workflow / name).read_text() for name in "ab"] == ["\nx\n", "x\n"]
