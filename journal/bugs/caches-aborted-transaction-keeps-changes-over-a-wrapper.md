@@ -13,6 +13,8 @@ Intercepting the calls in our subclass of the cache would be more exact, but wou
 
 **Ended in 0.8.0.** [Caches now only read](../caches-only-read.md), and a wrapper's transaction is refused as it begins.
 
-**Test.** `integrations/python/tests/test_wrappers.py`.
+**Open again** over a wrapper class of the program's own, where a cache is not seen until it reads.
+
+**Test.** `integrations/python/tests/test_wrappers.py`. The case that is open is expected to fail in `test_open_bugs.py`.
 
 **Found by.** An independent test of the last mends of 0.7.0.

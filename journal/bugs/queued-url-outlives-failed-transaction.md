@@ -8,7 +8,9 @@
 
 **Still open** for other queues to older threads, and for pools of processes. Refusing all their later writes would do, but `test_a_pool_that_forks_its_workers_in_a_block_serves_later_work` shows a sound program that needs those. `txn.filesystem()` does not have the fault.
 
-**Left to try.** `multiprocessing.pool.ThreadPool`, which the open test uses, keeps its pending work in `pool._cache`, as the executor does in its queue. It could be marked in the same way, and so perhaps could pools of processes. An independent test pointed out that the next argument covers neither.
+`multiprocessing.pool.ThreadPool` numbers all its jobs from one counter, so there a failure marks every lower number. `test_so_is_one_that_it_left_in_a_pool_of_multiprocessings` shows that; the same case was expected to fail before.
+
+**Left to try.** A pool of processes has the same numbers, but its workers would have to be told of the failure.
 
 **Why no rule can decide it for every queue.** Put an item on a plain `queue.Queue` within the block, or just after it has failed, and let an older thread take it later. That thread's state and calls are the same in both cases. The first write must be refused and the second saved. Only the queue's contents at the failure differ, and finding every queue takes a scan of the heap.
 

@@ -8,7 +8,7 @@
 
 **Mended.** `start_transaction` is refused, with the way to do it. A program that calls `__enter__` by hand, or never closes its `ExitStack`, still holds an open transaction, as it would hold a lock.
 
-**Test.** `test_a_transaction_that_no_block_would_end_is_refused_and_swallows_no_write`.
+**Test.** `test_a_transaction_that_no_block_would_end_is_refused_and_swallows_no_write`. That of `__enter__` by hand is expected to fail, in `test_open_bugs.py`.
 
 **Found by.** Reading, while its family was mended.
 

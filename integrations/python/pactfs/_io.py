@@ -63,6 +63,17 @@ def _locked(method: Method) -> Method:
     return cast(Method, locking)
 
 
+def _end_block(file: Any, kind: type[BaseException] | None, failure: BaseException | None, _: object) -> None:
+    if kind:
+        return raw_of(file).leave(failure)
+    # No exception has left the block, so one that is being handled further out says nothing about this file.
+    raw_of(file).allow_failure_here()
+    file.close()
+
+
+_block_exit: Any = _native.BlockExit(_end_block, lambda file, failure: raw_of(file).discard(failure))
+
+
 class Raw(io.RawIOBase):
     """What both kinds share: a position, and the two ways to end."""
 
@@ -272,8 +283,7 @@ class Raw(io.RawIOBase):
         if not self.writable():
             raise io.UnsupportedOperation(f"{self.name} is open only for reading")
 
-    def __exit__(self, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        self.leave(failure) if kind else _end_block(self)
+    __exit__ = _block_exit
 
 
 class _End(NamedTuple):
@@ -510,12 +520,6 @@ class Writers:
             raw.discard(failure)
 
 
-def _end_block(file: Any) -> None:
-    """No exception has left the block, so one that is being handled further out says nothing about this file."""
-    raw_of(file).allow_failure_here()
-    file.close()
-
-
 def raw_of(file: Any) -> Raw:
     buffered = getattr(file, "buffer", file)
     return cast(Raw, getattr(buffered, "raw", buffered))
@@ -548,8 +552,7 @@ class _AllOrNothing:
         self.flush()
         super().close()  # type: ignore[misc]
 
-    def __exit__(self: Any, kind: type[BaseException] | None, failure: BaseException | None, *_: object) -> None:
-        raw_of(self).leave(failure) if kind else _end_block(self)
+    __exit__ = _block_exit
 
 
 class _Reader(io.BufferedReader):

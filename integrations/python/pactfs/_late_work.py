@@ -1,7 +1,8 @@
 """The work that a failed `with spec.transaction` may have left to other threads, which must not commit by itself.
 
 Python does not record who handed work over. So a failure marks all that could be the block's: each item that waits or
-runs in a `ThreadPoolExecutor`, and each other thread that was started while the block was open.
+runs in a `ThreadPoolExecutor` or in a `ThreadPool` of `multiprocessing`, and each other thread that was started while
+the block was open.
 """
 
 from __future__ import annotations
@@ -20,6 +21,19 @@ from typing import Any
 # An idle thread wakes at once. This only bounds the wait, as in a forked child, which has lost its threads.
 _WAKING_S_MAX = 10
 _marks: weakref.WeakKeyDictionary[Any, set[object]] = weakref.WeakKeyDictionary()
+# `multiprocessing` numbers the jobs of all its pools in order. By label: the first number that is not marked.
+_first_unmarked: dict[object, int] = {}
+_own = threading.local()
+
+
+class _PoolJob:
+    """What a thread of a `ThreadPool` is running."""
+
+    def __init__(self, worker: FrameType) -> None:
+        self._worker, self.number = worker, worker.f_locals["job"]
+
+    def has_ended(self) -> bool:
+        return bool(self._worker.f_locals.get("job") != self.number)
 
 
 class _Barrier:
@@ -44,7 +58,7 @@ def threads() -> set[threading.Thread]:
 
 def current() -> object:
     """The pool's item that this thread is running, or else the thread."""
-    return _item_in(sys._getframe()) or threading.current_thread()
+    return _own_item() or threading.current_thread()
 
 
 def mark(older_threads: set[threading.Thread], *labels: object) -> None:
@@ -54,15 +68,35 @@ def mark(older_threads: set[threading.Thread], *labels: object) -> None:
     started = (it for it in others - older_threads - queues.keys() if not isinstance(it, threading._DummyThread))
     for work in [*started, *_items(queues)]:
         _marks.setdefault(work, set()).update(labels)
+    if (module := sys.modules.get("multiprocessing.pool")) and any(type(it).__name__ == "DummyProcess" for it in others):
+        _first_unmarked.update(dict.fromkeys(labels, next(module.job_counter)))
 
 
 def is_marked(work: object, label: object) -> bool:
+    if isinstance(work, _PoolJob):
+        return work.number < _first_unmarked.get(label, 0) and not work.has_ended()
     has_ended = work is None or (isinstance(work, threading.Thread) and work not in threads())
     return not has_ended and label in _marks.get(work, ())
 
 
 def runs_marked_item(label: object) -> bool:
-    return bool(_marks) and is_marked(_item_in(sys._getframe()), label)
+    return bool(_marks or _first_unmarked) and is_marked(_own_item(), label)
+
+
+def _own_item() -> object:
+    # Not its own, which would make a cycle, and so keep every caller's files from being dropped.
+    frame: FrameType | None = sys._getframe(1)
+    if type(threading.current_thread()).__name__ != "DummyProcess":
+        return _item_in(frame)
+    while frame and (frame.f_code.co_name, frame.f_globals.get("__name__")) != ("worker", "multiprocessing.pool"):
+        frame = frame.f_back
+    # A pool's initializer runs before its first job.
+    if not frame or frame.f_locals.get("job") is None:
+        return None
+    # Others keep only weak references to it.
+    if not hasattr(_own, "job") or _own.job.has_ended():
+        _own.job = _PoolJob(frame)
+    return _own.job
 
 
 def _items(queues: dict[threading.Thread, Any]) -> Iterator[object]:

@@ -5,6 +5,7 @@
 
 #![deny(unsafe_code)]
 
+mod block_exit;
 mod convert;
 mod files;
 mod jobs;
@@ -41,7 +42,9 @@ mod _native {
     #[pymodule_export]
     use super::unsaved::{exit_report, note_ended, note_unsaved, remove_at_exit, take_losses};
     #[pymodule_export]
-    use super::{Client, Transaction, files::Files, jobs::Jobs, watched::WatchedWrite, writer::Writer};
+    use super::{
+        Client, Transaction, block_exit::BlockExit, files::Files, jobs::Jobs, watched::WatchedWrite, writer::Writer,
+    };
 
     #[pymodule_init]
     fn init(_module: &Bound<PyModule>) -> PyResult<()> {

@@ -3,8 +3,10 @@
 import bz2
 import contextlib
 import lzma
+import queue
+import subprocess
+import sys
 import threading
-from multiprocessing.pool import ThreadPool
 
 import fsspec
 import pandas
@@ -40,15 +42,42 @@ def test_a_stream_that_is_dropped_within_a_call_publishes_nothing(client, spec, 
 
 
 @open_bug("queued-url-outlives-failed-transaction")
-def test_a_url_that_a_failed_block_left_in_an_older_pool_of_multiprocessings_is_refused(client, spec, home):
-    ended = threading.Event()
-    with ThreadPool(1) as pool:
-        with contextlib.suppress(ZeroDivisionError), spec.transaction:
-            late = pool.apply_async(lambda: ended.wait(PATIENCE_S) and pandas.Series([1]).to_csv(f"pactfs://{home}/f"))
-            1 / 0
-        ended.set()
-        late.wait(PATIENCE_S)
+def test_a_url_that_a_failed_block_left_in_a_plain_queue_is_refused(client, spec, home):
+    def write():
+        url = urls.get()
+        ended.wait(PATIENCE_S)
+        with contextlib.suppress(errors.Invalid):
+            pandas.Series([1]).to_csv(url)
+
+    urls, ended = queue.Queue(), threading.Event()
+    (older := threading.Thread(target=write)).start()
+    with contextlib.suppress(ZeroDivisionError), spec.transaction:
+        urls.put(f"pactfs://{home}/f")
+        1 / 0
+    ended.set()
+    older.join()
     assert client.listdir(home) == []
+
+
+@open_bug("caches-aborted-transaction-keeps-changes-over-a-wrapper")
+def test_a_caches_transaction_over_a_programs_own_wrapper_removes_nothing_if_it_fails(client, spec, home):
+    class Forwarding(fsspec.AbstractFileSystem):
+        def rm_file(self, path):
+            spec.rm_file(path)
+
+    client.put(f"{home}/f", b"old")
+    cache = fsspec.filesystem("filecache", fs=Forwarding(), skip_instance_cache=True)
+    with contextlib.suppress(ZeroDivisionError, errors.Invalid), cache.transaction:
+        cache.rm_file(f"{home}/f")
+        1 / 0
+    assert client.exists(f"{home}/f")
+
+
+@open_bug("unended-transaction-swallows-later-writes")
+def test_a_program_that_never_ends_a_transaction_which_it_entered_does_not_exit_as_a_success(client, home):
+    script = f"import fsspec; spec = fsspec.filesystem('pactfs'); spec.transaction.__enter__(); spec.pipe('{home}/f', b'')"
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode != 0 or client.exists(f"{home}/f")
 
 
 @open_bug("read-parquet-mixes-two-versions")

@@ -7,6 +7,7 @@ import multiprocessing.pool
 import os
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import fsspec
 import pandas
@@ -217,6 +218,25 @@ def test_a_url_that_a_failed_block_left_in_a_pool_is_refused(client, spec, home,
         ended.set()
     assert client.listdir(home) == ["new"] and not new.exception()
     assert all(isinstance(each.exception(), errors.Invalid) for each in late)
+
+
+@pytest.mark.parametrize("way, options", [("to_csv", {}), ("to_parquet", {"partition_cols": ["chromosome"]})])
+def test_so_is_one_that_it_left_in_a_pool_of_multiprocessings(client, spec, home, way, options):
+    def write(name):
+        ended.wait(PATIENCE_S)
+        getattr(FRAME, way)(f"pactfs://{home}/{name}", **options)
+
+    ended = threading.Event()
+    with ThreadPool(2) as pool:
+        with contextlib.suppress(ZeroDivisionError), spec.transaction:
+            late = [pool.apply_async(write, [number]) for number in range(3)]
+            1 / 0
+        ended.set()
+        for each in late:
+            with pytest.raises(errors.Invalid):
+                each.get(PATIENCE_S)
+        pool.map(write, ["new", "newer"])
+    assert client.listdir(home) == ["new", "newer"]
 
 
 def test_such_work_is_refused_on_pyarrows_threads_too(client, spec, home):

@@ -118,6 +118,18 @@ def test_the_rest_of_such_an_exit_takes_place(home, tmp_path):
     assert (ended.returncode, ended.stdout, (tmp_path / "log").read_text()) == (1, "said\n", "kept")
 
 
+@pytest.mark.parametrize("options", [{"mode": "w"}, {"mode": "wb"}, {"mode": "wb", "buffering": 0}])
+def test_an_interrupt_just_as_a_block_ends_has_told_the_program(client, home, options):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt), client.open(f"{home}/f", **options):
+        sys.settrace(interrupt)
+    gc.collect()
+    client.put(f"{home}/later", b"")
+    assert client.listdir(home) == ["later"]
+
+
 CHANGES = {
     "call": lambda client, _, path: client.mkdir(path),
     "file": lambda client, _, path: client.open(path, "w").close(),
