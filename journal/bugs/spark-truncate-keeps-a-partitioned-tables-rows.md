@@ -4,7 +4,7 @@
 
 **Cause.** Spark empties the partitions that the catalog lists, and here that lists none.
 
-**Fix.** `Truncation` lists and empties the folder in one transaction. `MountFileSystem` hides a tree before it removes it. Spark's other commands on a mounted table must be on a list.
+**Fix.** `Truncation` lists and empties the folder in one transaction. A first try removed the partitions' folders too. The random statements showed that Spark keeps those, and a closed one would have been opened. `MountFileSystem` hides a tree before it removes it. Spark's other commands on a mounted table must be on a list.
 
 **Cost.** A command that is not on the list is refused.
 

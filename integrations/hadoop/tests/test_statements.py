@@ -41,6 +41,16 @@ def test_truncate_empties_a_table_and_leaves_it_its_rights(spark, cluster, parti
 
 
 @one_catalog
+def test_truncate_keeps_the_partitions_and_their_rights(spark):
+    spark.sql("create table depth (reads long, day int, hour int) using csv partitioned by (day, hour)")
+    spark.sql("insert into depth values (10, 1, 0), (20, 1, 1)")
+    (folder_of(spark, "depth") / "day=1/hour=1").chmod(0o750)
+    spark.sql("truncate table depth")
+    left = {it.name: it.stat().st_mode & 0o777 for it in folder_of(spark, "depth").glob("*/**/*")}
+    assert left == {"hour=0": 0o755, "hour=1": 0o750} and rows(spark, "select * from depth") == []
+
+
+@one_catalog
 def test_a_cached_table_that_has_been_written_to_is_refreshed_and_truncated(spark):
     spark.sql("create table depth (reads long) using csv")
     spark.sql("cache table depth")
@@ -173,6 +183,14 @@ def test_an_overwrite_leaves_a_closed_folder_closed(spark, cluster, table, mode,
     [file] = table.glob("study=1/*")
     assert (cluster.run("pactfs", "getfacl", closed), file.read_text()) == (rights, "2\n")
     assert ("guests" in cluster.run("pactfs", "getfacl", f"/{file.relative_to(cluster.files)}")) == ("guests" in closing)
+
+
+@one_catalog
+@pytest.mark.xfail(reason="spark-overwrite-opens-a-closed-table", raises=AssertionError, strict=True)
+def test_an_overwrite_of_an_open_table_leaves_its_closed_partition_closed(spark, table):
+    (table / "study=1").mkdir(0o700, parents=True)
+    spark.sql("select 1 as reads, 1 as study").write.partitionBy("study").csv(f"file://{table}", "overwrite")
+    assert (table / "study=1").stat().st_mode & 0o777 == 0o700
 
 
 @one_catalog

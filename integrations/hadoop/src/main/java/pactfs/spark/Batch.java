@@ -95,14 +95,17 @@ final class Batch implements AutoCloseable {
 
   /** Commits all of the requests or none. If it throws anything but {@link UnknownOutcome}, it is none. */
   void transact(List<Request> requests) {
-    transact(List.of(), requests);
+    transact(List.of(), 0, requests);
   }
 
-  /** Removes all that each of the folders holds at one moment, and then goes on as {@link #transact}. Anything but a folder is removed. */
-  void transact(Collection<String> emptied, List<Request> requests) {
+  /**
+   * Removes all that each of the folders holds at one moment, and then goes on as {@link #transact}. Anything but a folder is
+   * removed. So many {@code levels} of partitions within them stay, with their rights, and are emptied too.
+   */
+  void transact(Collection<String> emptied, int levels, List<Request> requests) {
     try {
       for (int tries = 1; ; tries++) {
-        JsonNode failure = attempt(emptied, requests);
+        JsonNode failure = attempt(emptied, levels, requests);
         if (failure == null) {
           return;
         }
@@ -115,16 +118,28 @@ final class Batch implements AutoCloseable {
     }
   }
 
-  private JsonNode empty(String folder) throws IOException {
+  private JsonNode empty(String folder, int levels, boolean isPartition) throws IOException {
     send(Map.of("op", "stat", "path", folder, "txn", LABEL));
-    if (!receive().path("type").asText().equals("dir")) {
+    JsonNode stat = receive();
+    if (!stat.path("type").asText().equals("dir")) {
       return run(List.of(Request.removeIfPresent(folder)));
+    }
+    // That takes two requests however many files it has.
+    if (isPartition && levels == 0 && stat.path("mode").asInt() == 0755 && !stat.path("acl").asBoolean()) {
+      return run(List.of(Request.removeIfPresent(folder), Request.mkdir(folder)));
     }
     send(Map.of("op", "list", "path", folder, "txn", LABEL));
     JsonNode listed = receive();
+    JsonNode failure = listed.path("ok").asBoolean() ? null : listed;
     List<Request> removals = new ArrayList<>();
-    listed.path("names").forEach(name -> removals.add(Request.removeIfPresent(folder + "/" + name.asText())));
-    return listed.path("ok").asBoolean() ? runAll(removals) : listed;
+    for (JsonNode name : listed.path("names")) {
+      if (levels == 0 || !name.asText().contains("=")) {
+        removals.add(Request.removeIfPresent(folder + "/" + name.asText()));
+      } else if (failure == null) {
+        failure = empty(folder + "/" + name.asText(), levels - 1, true);
+      }
+    }
+    return failure == null ? runAll(removals) : failure;
   }
 
   /** The reply to a {@code stat} of each path. They belong to no transaction, and so conflict with nothing. */
@@ -148,12 +163,12 @@ final class Batch implements AutoCloseable {
   }
 
   /** Returns null if it committed, and otherwise the first reply that failed. */
-  private JsonNode attempt(Collection<String> emptied, List<Request> requests) throws IOException {
+  private JsonNode attempt(Collection<String> emptied, int levels, List<Request> requests) throws IOException {
     send(Map.of("op", "begin", "txn", LABEL));
     JsonNode begun = receive();
     JsonNode failure = begun.path("ok").asBoolean() ? null : begun;
     for (String folder : emptied) {
-      failure = failure == null ? empty(folder) : failure;
+      failure = failure == null ? empty(folder, levels, false) : failure;
     }
     failure = failure == null ? runAll(requests) : failure;
     if (failure != null) {

@@ -204,7 +204,7 @@ final class ManifestCommit extends FileCommitProtocol implements Serializable {
     }
     requests.add(Request.removeIfPresent(staging.inPactfs()));
     try (MountRefresh refresh = new MountRefresh(staging); Batch batch = new Batch(job.getConfiguration())) {
-      batch.transact(emptied, requests);
+      batch.transact(emptied, 0, requests);
       MountedWrite.noteCommit();
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the job may have committed: " + error.getMessage(), error.getCause());

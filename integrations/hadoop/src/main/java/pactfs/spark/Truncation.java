@@ -16,7 +16,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import pactfs.spark.Batch.Request;
 
 /**
- * {@code TRUNCATE TABLE} as one transaction, which empties the table's folder and leaves it its rights.
+ * {@code TRUNCATE TABLE} as one transaction, which empties the table's folder and those of its partitions, and leaves them their rights.
  *
  * <p>Spark's own empties the partitions that the catalog lists, which here are none, and removes file by file.
  */
@@ -36,7 +36,7 @@ record Truncation(CatalogTable table) implements ExternalCommandRunner {
     // As in an overwrite, a folder takes a link's place.
     String folder = MountedPath.of(location).orElseThrow().nameOnSameMount(location, Set.of()).inPactfs();
     try (Batch batch = new Batch(session.sessionState().newHadoopConf())) {
-      batch.transact(List.of(folder), List.of(Request.mkdirs(folder)));
+      batch.transact(List.of(folder), table.partitionColumnNames().size(), List.of(Request.mkdirs(folder)));
     } catch (Batch.UnknownOutcome error) {
       throw new UncheckedIOException("the truncation may have committed: " + error.getMessage(), error.getCause());
     }
