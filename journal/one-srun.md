@@ -22,6 +22,8 @@ Now the inner `srun` leads, and stays until all has ended. Nobody is hung up, so
 
 That alone would let Ctrl-Z stop a command that no shell can wake. The kernel ignores that key only for an orphaned group. So the reaper, which is the command's parent, leaves the session.
 
+At first the command shared the foreground group with `srun`. Then `srun --pty timeout 60 program` could not read its terminal, since `timeout` makes a group of its own. Now the command leads the foreground group, as a shell's job does.
+
 We thought of failing an atomic job whenever a leftover process fails. That would refuse `monitor & work; kill $!`, so only the jobs of a shell with job control count.
 
 ## Who gives the exit code

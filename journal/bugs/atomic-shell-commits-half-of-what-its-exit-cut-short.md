@@ -6,7 +6,7 @@
 
 **Fix.** The command no longer leads its terminal's session, so the kernel hangs nobody up, and the commit waits. It is refused if a shell's job was stopped at the shell's exit, or fails after it.
 
-**Left.** Stopped jobs are looked for ten times a second. One that is stopped in the shell's last tenth of a second, and that the shell both ends and reaps itself, is missed.
+**Left.** Stopped jobs are looked for ten times a second. One that is stopped in the shell's last tenth of a second, and that the shell both ends and reaps itself, would be missed. In 60 tries with both `exit`s typed at once, none was.
 
 **Cost.** An atomic terminal reads `/proc` that often. `kill %1; exit 0` may be refused: `wait` first.
 

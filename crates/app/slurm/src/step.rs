@@ -89,3 +89,9 @@ pub fn step_variables(step: u64) -> impl Iterator<Item = (&'static str, String)>
     let worker = variable("SLURM_JOB_NODELIST").map(|worker| ("SLURM_STEP_NODELIST", worker));
     own.into_iter().chain(places).chain(counts).chain(worker)
 }
+
+/// One of the sets of signals in a process's status, with a bit for each.
+pub fn signal_set(process: impl std::fmt::Display, name: &str) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok())
+}

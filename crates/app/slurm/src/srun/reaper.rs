@@ -1,7 +1,7 @@
 //! A step's *reaper*: a child subreaper that starts the step, holds its cores, and can kill every process that it has started.
 //!
 //! `srun` cannot do this itself, since it may be sent `KILL`. So it forks the reaper, which leaves its process group and
-//! blocks all signals. The step's first process joins the group of `srun` again, and so gets that group's signals.
+//! blocks all signals. The step's first process joins the group of `srun` again, unless it is from a login node, and so gets that group's signals.
 //!
 //! A step that fails or is told to end may be tried again, so none of its processes outlives `srun`. If `srun` dies, they are
 //! killed at once. What a successful step leaves in the background runs on, since it may be a `>(gzip)` that is still writing.
@@ -24,7 +24,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, WaitOptions};
 
 use super::remains::Remains;
-use crate::step::Carried;
+use crate::step::{Carried, signal_set};
 
 /// How long a failed step's other processes may go on, so that a `tee` can finish.
 const STRAGGLING_TIME_MAX: Duration = Duration::from_secs(1);
@@ -119,7 +119,7 @@ fn serve(mut command: Command, carried: Option<Carried>, mut srun: UnixStream) -
     rustix::thread::set_name(c"pactfs-step")?;
     let mut descendants = Descendants::adopt([io::stdin().as_fd(); 3], Vec::new())?;
     // A signal from a login node is for a whole group, as it would be on that node's terminal.
-    let started = command.process_group(if carried.is_some() && !has_pty { 0 } else { group.as_raw_pid() }).spawn();
+    let started = command.process_group(if carried.is_some() { 0 } else { group.as_raw_pid() }).spawn();
     // It holds the pipes to which the step prints.
     drop(command);
     let first = match started {
@@ -132,7 +132,7 @@ fn serve(mut command: Command, carried: Option<Carried>, mut srun: UnixStream) -
         // The step's group is then orphaned, so Ctrl-Z does not stop what no shell would wake.
         process::setsid()?;
     }
-    let remains = carried.filter(|it| it.decides_commit).map(|_| Remains::of(first, session, has_pty.then_some(group)));
+    let remains = carried.filter(|it| it.decides_commit).map(|_| Remains::of(first, session, has_pty.then_some(first)));
     let watched = Watched { first, group, carried, remains, is_running: true }.watch(&mut descendants, &mut srun);
     let is_released = matches!(watched, Ok(Order::Release));
     if !is_released {
@@ -172,7 +172,7 @@ impl Watched {
                 srun.write_all(&status.into_raw().to_ne_bytes())?;
             }
             // An interactive shell ignores TERM. It would pass a HUP on to its jobs, so it gets that once their traps have run.
-            if is_shell_to_end && self.is_apart() && descendants.all() == [self.first] {
+            if is_shell_to_end && descendants.all() == [self.first] && self.has_job_control() {
                 self.signal(process::Signal::HUP);
                 is_shell_to_end = false;
             }
@@ -217,6 +217,11 @@ impl Watched {
 
     fn is_apart(&self) -> bool {
         process::getpgid(Some(self.first)) != Ok(self.group)
+    }
+
+    /// A shell that has it ignores the signal by which a terminal stops its background.
+    fn has_job_control(&self) -> bool {
+        signal_set(self.first.as_raw_pid(), "SigIgn:").unwrap_or(0) >> (Signal::SIGTTOU as u32 - 1) & 1 == 1
     }
 
     fn signal(&self, signal: process::Signal) {

@@ -22,7 +22,6 @@ use crate::step::{Carried, code_of};
 
 const PASSED_ON: [Signal; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCONT];
 const ENDING: [Signal; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
-const KEYS: [Signal; 2] = [SIGINT, SIGQUIT];
 /// The most that a pipe can hold. A read that empties it splits no line that was written whole.
 const PIPE_BYTES_MAX: usize = 1 << 20;
 
@@ -57,12 +56,16 @@ impl Step {
         let (awaited, before) = (SigSet::from_iter(PASSED_ON), SigSet::thread_get_mask()?);
         awaited.thread_block()?;
         let signals = SignalFd::with_flags(&awaited, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+        let has_pty = carried.is_some_and(|it| it.has_pty);
         #[expect(unsafe_code, reason = "the child must set these for itself")]
-        // SAFETY: both are bare system calls, and the default disposition runs no code of ours.
+        // SAFETY: all are bare system calls, and the default disposition runs no code of ours.
         unsafe {
             nix::sys::signal::signal(SIGCHLD, nix::sys::signal::SigHandler::SigDfl)?;
             command.pre_exec(move || {
                 rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+                if has_pty {
+                    take_terminal()?;
+                }
                 Ok(before.thread_set_mask()?)
             });
         }
@@ -87,6 +90,10 @@ impl Step {
         self.pass_on_signals()?;
         let decides_commit = self.carried.is_some_and(|it| it.decides_commit);
         self.is_awaiting_the_rest = decides_commit && code == 0 && self.ending.is_none();
+        if self.is_awaiting_the_rest && self.carried.is_some_and(|it| it.has_pty) {
+            // So that Ctrl-C reaches us. It fails only if the terminal has been closed.
+            _ = SigSet::from(Signal::SIGTTOU).thread_block().map_err(io::Error::from).and_then(|()| take_terminal());
+        }
         self.reaper.dismiss(match self.is_awaiting_the_rest {
             true => Order::Await,
             false if code != 0 || self.ending.is_some() => Order::Clear,
@@ -132,12 +139,10 @@ impl Step {
         while let Some(received) = self.signals.read_signal()? {
             let signal = Signal::try_from(received.ssi_signo as i32)?;
             let has_reached_group = self.witness.has_had(signal)?;
-            // On a terminal, Ctrl-C may be meant only for the query that a program is running.
-            let is_key = has_reached_group && self.carried.is_some_and(|it| it.has_pty) && KEYS.contains(&signal);
             if self.is_awaiting_the_rest && signal != SIGCONT {
                 self.ending = Some(signal);
                 self.reaper.dismiss(Order::Clear);
-            } else if ENDING.contains(&signal) && !is_key {
+            } else if ENDING.contains(&signal) {
                 self.ending = Some(signal);
             }
             // A step may leave our group, as `timeout` does. The worker's supervisor, which leads our session, reaches it anywhere.
@@ -165,4 +170,9 @@ impl Step {
         }
         Ok(())
     }
+}
+
+/// Puts this process's group in the foreground of the terminal on stdin. `SIGTTOU` must be blocked.
+fn take_terminal() -> io::Result<()> {
+    Ok(rustix::termios::tcsetpgrp(rustix::stdio::stdin(), rustix::process::getpgrp())?)
 }

@@ -3,8 +3,8 @@
 //! So we keep an idle child that blocks the same signals, and look at what is pending there. The kernel and the worker both
 //! signal a child before its parent.
 
+use std::io;
 use std::process::{Child, Command, Stdio};
-use std::{fs, io};
 
 use nix::sys::signal::Signal;
 
@@ -24,9 +24,7 @@ impl Witness {
 
     /// Since this was last asked about that signal.
     pub fn has_had(&mut self, signal: Signal) -> io::Result<bool> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap_or_default();
-        let pending =
-            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+        let pending = crate::step::signal_set(self.process.id(), "ShdPnd:");
         let (had, bit) = (self.had | pending.unwrap_or(0), 1 << (signal as u32 - 1));
         if pending != Some(0) {
             *self = Self::start()?;

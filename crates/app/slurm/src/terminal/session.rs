@@ -48,9 +48,7 @@ pub struct Signals(Vec<(Signal, unix::Signal)>);
 impl Signals {
     /// Call it before a job is submitted, so that none leaves that behind.
     pub fn catch() -> io::Result<Self> {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let ignored =
-            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+        let ignored = crate::step::signal_set("self", "SigIgn:");
         let all = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGWINCH].into_iter();
         let caught = all.filter(|&it| ignored.unwrap_or(0) >> (it as u32 - 1) & 1 == 0);
         caught.map(|it| Ok((it, unix::signal(SignalKind::from_raw(it as i32))?))).collect::<Result<_, _>>().map(Self)

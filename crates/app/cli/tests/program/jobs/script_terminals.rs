@@ -204,7 +204,8 @@ fn an_atomic_shell_never_commits_half_of_what_it_has_left_running() {
 #[test]
 fn a_command_on_a_terminal_that_has_no_shell_is_not_stopped_and_a_cancelled_shell_ends() {
     let Some(rig) = rig(1) else { return };
-    let mut window = Window::open(&rig, &format!("{SRUN} --pty sh -c 'echo ready; read line; echo got $line'"));
+    let mut window =
+        Window::open(&rig, &format!("{SRUN} --pty timeout 1000 sh -c 'echo ready; read line; echo got $line'"));
     window.expect("ready");
     window.press("\x1a");
     window.ask("on", "got on");
