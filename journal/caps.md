@@ -17,4 +17,10 @@ One that had reserved a worker counted as if it ran, so [nothing of its queue wa
 Only the last was built, and its effect on the use of cores was not measured. The time comes from a worker's timetable, with the cap for its size, and is kept until the next tick.
 A hold is lifted whenever a run ends, and at each tick. It is taken again only if it is still that line's turn, so fair sharing decides as before.
 
+## A deadlock that the first version had
+
+A workflow engine that runs as a script has one core of a cap of 16, and a script of 16 cores holds that cap. The engine's rules then never start, so it never ends. We found this by reasoning, after the first version had passed its tests.
+A time limit on holds would bring the starvation back for long scripts. Instead the scheduler notes which running scripts submit or follow others, and nobody holds a cap for their cores. For the same reason nobody holds one while reduces wait for lost maps.
+A script that waits for another only by watching a file, which it has not submitted, is not known to wait.
+
 A worker's gap also takes long scripts on cores that the wide one will not need. A cap does not, since fewer cores than the wide one's width are idle.

@@ -127,7 +127,7 @@ impl Active {
             }
             (Role::Worker, Some(warrant), Ok(worker)) => {
                 let submission = self.read(|board| board.script_with(warrant, worker));
-                let submission =
+                let (id, submission) =
                     submission.ok_or_else(|| Error::denied("this run of a script has ended, or was given up"))?;
                 self.revocations.check(&submission.submitter)?;
                 let has_effects = match request {
@@ -138,6 +138,13 @@ impl Active {
                     return Err(Error::denied(
                         "an atomic script may not submit or change jobs, since that could not be undone",
                     ));
+                }
+                let follows_others = match request {
+                    ScriptRequest::List { filter, .. } => filter.ids != [id.into()],
+                    _ => matches!(request, ScriptRequest::Submit { .. }),
+                };
+                if follows_others {
+                    self.board.lock().note_driver(id);
                 }
                 Ok(submission.submitter.clone())
             }

@@ -16,7 +16,7 @@ pub(super) enum Bid {
     StartScript { line: LineId, script: ScriptId, worker: NodeName },
     Reserve { claimant: Claimant, next: Option<Next>, worker: NodeName, needs: Resources },
     ReserveForScript { line: LineId, closest: NodeName },
-    HoldCap { line: LineId, cap: Cap },
+    HoldCap { claimant: Claimant, cap: Cap },
 }
 
 impl Bid {

@@ -48,7 +48,7 @@ impl Board {
                 Some(Bid::StartScript { line, script, worker }) => self.start_script(line, script, worker),
                 Some(Bid::Reserve { claimant, next, worker, needs }) => self.reserve(claimant, next, worker, needs),
                 Some(Bid::ReserveForScript { line, closest }) => self.reserve_for_script(line, closest),
-                Some(Bid::HoldCap { line, cap }) => self.hold_cap(line, cap),
+                Some(Bid::HoldCap { claimant, cap }) => self.hold_cap(claimant, cap),
                 None => {
                     self.vacancies.note_all_declined();
                     break;
@@ -121,7 +121,7 @@ impl Board {
 
     fn bid(&self, claimant: Claimant) -> Option<Bid> {
         match claimant {
-            Claimant::Job(id) => self.bid_of_job(id),
+            Claimant::Job(id) => self.bid_of_job(id).or_else(|| self.bid_to_hold_cap(claimant)),
             Claimant::Scripts(line) => self.bid_of_line(line),
         }
     }

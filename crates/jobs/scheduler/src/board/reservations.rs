@@ -1,7 +1,6 @@
 //! The table of reservations: at most one for each worker, indexed by claimant and by task. [`super::reserving`] explains
 //! them.
 
-use pactfs_job_api::scripts::ScriptId;
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
@@ -9,17 +8,16 @@ use rustc_hash::FxHashMap;
 use crate::policy::shares::{Cap, Claimant};
 use crate::progress::JobProgress;
 use crate::progress::queue::Next;
-use crate::scripts::lines::LineId;
 
 #[derive(Default)]
 pub(super) struct WorkerReservations {
     pub by_worker: FxHashMap<NodeName, (Claimant, Option<Next>, Resources, Counted)>,
     pub by_claimant: FxHashMap<Claimant, u32>,
     pub by_task: FxHashMap<(Claimant, Option<Next>), u32>,
-    /// The [caps that lines hold](super::capping), each with the time by which it will have room.
-    pub caps_held: FxHashMap<LineId, (Cap, u64)>,
+    /// The [caps that are held](super::capping), each with the time by which it will have room.
+    pub caps_held: Vec<(Claimant, Cap, u64)>,
     /// Those times are dear to work out, so they are kept until the next tick.
-    pub cap_openings_ms: FxHashMap<ScriptId, u64>,
+    pub cap_openings_ms: FxHashMap<Claimant, u64>,
 }
 
 impl WorkerReservations {

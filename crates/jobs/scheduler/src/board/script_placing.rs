@@ -209,6 +209,7 @@ impl Board {
         let worker = self.scripts.placed.remove(&id).expect("it is placed").worker;
         self.scripts.by_worker.remove(&(worker, id));
         self.scripts.unrecorded.remove(&id);
+        self.scripts.drivers.remove(&id);
         worker
     }
 

@@ -161,10 +161,10 @@ impl Board {
     }
 
     /// The submission of the run that has this warrant, if it runs on that worker.
-    pub fn script_with(&self, warrant: &Warrant, worker: NodeName) -> Option<Arc<ScriptSubmission>> {
+    pub fn script_with(&self, warrant: &Warrant, worker: NodeName) -> Option<(ScriptId, Arc<ScriptSubmission>)> {
         let table = &self.scripts.table;
         let has_it = |&id: &ScriptId| table.script(id).grant.is_some_and(|grant| grant.secret == warrant.secret);
-        self.scripts.placed_on(worker).into_iter().find(has_it).map(|id| table.submission(id).clone())
+        self.scripts.placed_on(worker).into_iter().find(has_it).map(|id| (id, table.submission(id).clone()))
     }
 
     /// A worker that is not enrolled is told what it needs to know when it enrols.

@@ -34,6 +34,8 @@ pub(crate) struct Scripts {
     pub(super) by_worker: BTreeSet<(NodeName, ScriptId)>,
     /// The placed runs whose start or end may be yet to commit.
     pub(super) unrecorded: BTreeSet<ScriptId>,
+    /// The placed runs that [may wait for other scripts](super::capping).
+    pub(super) drivers: BTreeSet<ScriptId>,
     /// Those that the scheduler itself is to cancel.
     pub(super) doomed: BTreeSet<ScriptId>,
     /// The runs that no enrolled worker holds, and how much longer one has to say that it does.

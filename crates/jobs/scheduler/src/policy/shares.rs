@@ -139,7 +139,7 @@ struct ResourceShare {
     held: Resources,
     /// The part of that which scripts have only reserved.
     reserved_cores: u32,
-    /// Whether a wide script waits for room under its cap, which therefore has none for others.
+    /// Whether something wide waits for room under its cap, which therefore has none for others.
     is_cap_held: bool,
     /// The moving average of its dominant share. A claimant's stays 0.
     recent_slots: f64,
@@ -277,14 +277,23 @@ impl Shares {
         self.queues[queue].under(cap, user).0.unwrap_or(u32::MAX)
     }
 
-    /// Whether that cap is large enough, and has room that others might take.
-    pub fn is_worth_holding(&self, line: LineId, cap: Cap, needs: Resources) -> bool {
-        let cores_left = if cap == Cap::Queue { self.cores_left(line) } else { self.users_cores_left(line) };
-        cores_left > 0 && [Cap::Queue, Cap::User].into_iter().all(|cap| needs.cores <= self.cores_max(line, cap))
+    /// Whether `other` counts against that cap of `claimant`. Either may have gone.
+    pub fn is_under(&self, cap: Cap, claimant: Claimant, other: Claimant) -> bool {
+        let both = self.claimants.get(&claimant).zip(self.claimants.get(&other));
+        both.is_some_and(|(one, other)| one.queue == other.queue && (cap == Cap::Queue || one.user == other.user))
     }
 
-    pub fn hold_cap(&mut self, line: LineId, cap: Cap) {
-        let ClaimantShare { queue, user, .. } = &self.claimants[&line.into()];
+    /// Whether that cap is large enough, and has room that others might take, none of whom is urgent.
+    pub fn is_worth_holding(&self, claimant: Claimant, cap: Cap, needs: Resources) -> bool {
+        let cores_left = if cap == Cap::Queue { self.cores_left(claimant) } else { self.users_cores_left(claimant) };
+        let is_urgent = |user: &UserShare| user.line.first().is_some_and(|&(want, ..)| want == Urgency::Urgent);
+        cores_left > 0
+            && [Cap::Queue, Cap::User].into_iter().all(|cap| needs.cores <= self.cores_max(claimant, cap))
+            && !self.queue_of(claimant).users.values().any(is_urgent)
+    }
+
+    pub fn hold_cap(&mut self, claimant: Claimant, cap: Cap) {
+        let ClaimantShare { queue, user, .. } = &self.claimants[&claimant];
         let queue = self.queues.get_mut(queue).expect("a queue outlasts its work");
         let user = queue.users.get_mut(user).expect("admitted with the claimant");
         (if cap == Cap::Queue { &mut queue.share } else { &mut user.share }).is_cap_held = true;

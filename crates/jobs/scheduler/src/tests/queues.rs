@@ -106,6 +106,19 @@ fn a_full_queue_starts_no_task_or_duplicate_and_holds_up_no_other() {
 }
 
 #[test]
+fn narrow_tasks_do_not_starve_a_wide_one_at_a_cap() {
+    let mut scenario = Scenario::new(&[8]);
+    scenario.set_queue("default", Queue { cores_max: Some(2), ..Queue::default() });
+    scenario.submit(0, "ann", 9);
+    let narrow = scenario.poll();
+    scenario.submit_to("default", 1, "bob", 1, "map.cores = 2");
+    scenario.commit(narrow[0]);
+    assert!(scenario.pass(1000, true).is_empty());
+    scenario.commit(narrow[1]);
+    assert_eq!(counts(&scenario.poll()), [0, 1]);
+}
+
+#[test]
 fn whoever_has_lately_had_the_cluster_gets_less_until_that_is_forgotten() {
     let shares_after = |idle_hours: u64| {
         let mut scenario = Scenario::new(&[100]);

@@ -70,3 +70,15 @@ fn a_script_that_could_never_start_or_would_not_be_atomic_is_refused_and_a_minut
     let worker = &rig.nodes(pactfs_types::Role::Worker)[0];
     rig.try_sh(&format!("{sbatch} -x {worker} --wrap true")).failed(1, "no worker that it may use");
 }
+
+#[test]
+fn a_wide_script_at_a_cap_does_not_keep_out_the_scripts_for_which_an_engine_waits() {
+    let Some(rig) = rig(4) else { return };
+    rig.sh("pactfs queue set default --cores-max 2");
+    rig.arm("running");
+    let engine = submit(&rig, "-o /dev/null", "failpoint running; sbatch -W -o /dev/null --wrap true");
+    rig.reach("running");
+    let wide = submit(&rig, "-c 2 -o /dev/null", "true");
+    rig.release("running");
+    [engine, wide].iter().for_each(|id| check_ends(&rig, id, &["JobState=COMPLETED"]));
+}

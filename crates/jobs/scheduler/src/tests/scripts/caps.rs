@@ -68,3 +68,17 @@ fn a_user_who_holds_their_own_cap_holds_up_nobody_else() {
     site.settle();
     assert_eq!(site.running(), [1, 3]);
 }
+
+#[test]
+fn nobody_holds_a_cap_for_the_cores_of_a_script_that_may_be_waiting_for_others() {
+    for queue in caps(2) {
+        let mut site = Site::new(&[8]);
+        site.step(|board| board.shares.set_queue("default", queue));
+        let engine = site.submit(sized(1, 0));
+        let [_, rule] = [2, 1].map(|cores| site.submit(sized(cores, 0)));
+        assert_eq!(site.running(), [engine]);
+        site.step(|board| board.note_driver(pactfs_job_api::scripts::ScriptId(engine)));
+        site.pass(1);
+        assert_eq!(site.running(), [engine, rule]);
+    }
+}
