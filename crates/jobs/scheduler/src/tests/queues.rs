@@ -112,6 +112,7 @@ fn narrow_tasks_do_not_starve_a_wide_one_at_a_cap() {
     scenario.submit(0, "ann", 9);
     let narrow = scenario.poll();
     scenario.submit_to("default", 1, "bob", 1, "map.cores = 2");
+    assert!(scenario.pass(1000, true).is_empty());
     scenario.commit(narrow[0]);
     assert!(scenario.pass(1000, true).is_empty());
     scenario.commit(narrow[1]);
