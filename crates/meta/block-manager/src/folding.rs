@@ -25,9 +25,13 @@ const PATIENT_ROUNDS: usize = 12;
 
 /// The folds that have begun. They may outlast their round.
 struct UnderWay {
-    /// Each with its task, and with what tells whether that has ended.
-    folds: Mutex<BTreeMap<InodeId, (Task, Arc<SetOnce<()>>)>>,
+    folds: Mutex<BTreeMap<InodeId, BegunFold>>,
     room: Arc<Semaphore>,
+}
+
+struct BegunFold {
+    ended: Arc<SetOnce<()>>,
+    _task: Task,
 }
 
 impl Compactor {
@@ -69,7 +73,7 @@ impl Compactor {
 
     /// Returns when the fold has ended, or has turned out to be slow.
     async fn start_fold(self: &Arc<Self>, under_way: &UnderWay, file: PatchedFile, may_wait: bool) {
-        under_way.folds.lock().retain(|_, (_, ended)| !ended.initialized());
+        under_way.folds.lock().retain(|_, fold| !fold.ended.initialized());
         if under_way.folds.lock().contains_key(&file.file) {
             return;
         }
@@ -80,7 +84,7 @@ impl Compactor {
             drop(room);
             _ = end.set(());
         });
-        under_way.folds.lock().insert(file.file, (task, ended.clone()));
+        under_way.folds.lock().insert(file.file, BegunFold { ended: ended.clone(), _task: task });
         _ = self.context.host.timeout(self.context.config.compaction_gap, ended.wait()).await;
     }
 
