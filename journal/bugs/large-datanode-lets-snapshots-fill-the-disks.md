@@ -4,7 +4,8 @@
 
 **Cause.** All free room was added up. A block needs two machines, so room that only one has cannot be used.
 
-**Fix.** The roomiest machine counts for no more than the rest together, in that bound and in shedding.
+**Fix.** Files are taken to have no more room than all machines but the roomiest have free, in that bound and in shedding.
+Our first rule let the roomiest count for no more than the rest together. Two older tests showed that it stopped users too soon, and blamed one while only one of three roomy datanodes had returned from an outage.
 
 **Cost.** On such a cluster the bound comes sooner.
 

@@ -471,7 +471,7 @@ impl BlockManager {
             used_bytes = used_bytes.saturating_add(used);
             free.push((datanode, free_bytes));
         }
-        let free_bytes = registry.usable_bytes(&free);
+        let free_bytes = registry.usable_bytes(&free, self.context.layout.copies);
         Some((
             pactfs_types::block_manager::Space { used_bytes, free_bytes, ..self.admin.space_in(&registry) },
             has_room,
@@ -484,14 +484,16 @@ impl BlockManager {
         let registry = self.registry.read();
         registry.require_all_heard().ok()?;
         // A write waits even for those that are written off or drained, if it cannot be made without them.
-        let is_outage = !registry.are_enough(registry.all().filter(|it| it.is_in_service()));
+        let has_room = |it: &&registry::Datanode| it.gauges.free_bytes >= self.context.layout.block_bytes.into();
+        let is_outage = !registry.are_enough(registry.all().filter(|it| it.is_in_service()).filter(has_room));
         let open = registry.all().filter(|it| it.is_open_to_copies());
         let mut free = Vec::from_iter(open.map(|it| (it, it.gauges.free_bytes)));
-        let free_bytes = registry.usable_bytes(&free);
+        let free_bytes = registry.usable_bytes(&free, self.context.layout.copies);
         let returning = registry.all().filter(|it| !it.is_open_to_copies() && (is_outage || it.stays()));
         free.extend(returning.map(|it| (it, it.last_room().map_or(u64::MAX, |room| room.free_bytes))));
         let is_known = free.iter().all(|&(_, bytes)| bytes < u64::MAX);
-        let returning_bytes = if is_known { registry.usable_bytes(&free) - free_bytes } else { u64::MAX };
+        let returning_bytes =
+            if is_known { registry.usable_bytes(&free, self.context.layout.copies) - free_bytes } else { u64::MAX };
         Some((pactfs_types::block_manager::Space { free_bytes, ..self.admin.space_in(&registry) }, returning_bytes))
     }
 

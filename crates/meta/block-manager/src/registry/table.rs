@@ -152,16 +152,16 @@ impl DatanodeTable {
         self.hosts >= HOSTS_WITH_A_SPARE
     }
 
-    /// How much of these datanodes' free bytes blocks can have. Each needs a copy somewhere else too, so the roomiest place
-    /// counts for no more than the rest together.
-    pub fn usable_bytes(&self, free: &[(&Datanode, u64)]) -> u64 {
+    /// How much of these datanodes' free bytes blocks can have. Each needs a copy somewhere else too, so files can grow by no
+    /// more than all places but the roomiest have free. The result counts each of those bytes once for each of its `copies`.
+    pub fn usable_bytes(&self, free: &[(&Datanode, u64)], copies: u8) -> u64 {
         let mut by_place = BTreeMap::<u64, u128>::new();
         for (nth, (datanode, bytes)) in (0..).zip(free) {
             *by_place.entry(if self.needs_two_machines() { datanode.site.host } else { nth }).or_default() +=
                 u128::from(*bytes);
         }
         let (all, most) = (by_place.values().sum::<u128>(), by_place.values().copied().max().unwrap_or(0));
-        u64::try_from(all.min(2 * (all - most))).unwrap_or(u64::MAX)
+        u64::try_from(all.min(u128::from(copies) * (all - most))).unwrap_or(u64::MAX)
     }
 
     /// Whether copies on these datanodes would be enough for a commit.

@@ -196,8 +196,8 @@ async fn room_counts_only_where_blocks_can_have_it() {
         spaces.map(|space| space.free_bytes / u64::from(crate::datanode::BLOCK_BYTES))
     };
     rig.rounds(5).await;
-    // Each block on the large one needs a copy on another.
-    assert_eq!(free_blocks(&rig), [60; 2]);
+    // Each block on the large one needs a copy on another, so there is room for 30, which count thrice.
+    assert_eq!(free_blocks(&rig), [90; 2]);
     rig.ask(Request::Drain(name("d"))).await.unwrap();
     rig.rounds(5).await;
     assert_eq!(free_blocks(&rig), [30; 2]);
