@@ -33,7 +33,7 @@ What is left: a symbolic link shows what it leads to. So a write to its target s
 | the later of mtime and ctime | the same, if the mtime lies in the future |
 | the ctime | an older folder or a link that takes the path |
 | the latest ctime of the file and of its folders | nothing, but each new file would date all of its neighbours anew |
-| **the latest of the ctimes of the file and of the links on its way, and of the moves of its folders** | nothing that we know |
+| **the latest of the ctimes of the file and of the links on its way, and of the moves of its folders** | a new file or a move in a transaction that began long before its commit |
 
 A folder's move is a row of its own. In the inode's row, jobs and leases would have taken it for a change of permissions. Its activity's row is replaced by each change of its names.
 
@@ -46,6 +46,22 @@ They must outlive a copy and a backup, which keep size and time, and not an edit
 | The gateway believes them only if no later transaction has written the file | A copy of the edited file would revive them, and a restore takes several transactions. |
 | Each edit removes them | It would have to read the row, and two appenders would conflict. |
 | **The commit removes them, if they name the bytes that it changes** | Chosen. It reads the newest row, so nothing conflicts. Headers that were set ahead of their bytes do not name the old ones, and stay. |
+
+## What an independent test then found
+
+It ran nine stock clients, and read the changes. Four of its eleven finds were ours, and one of its leads. Each of these now has a test, which failed before.
+
+| find | cause | mend |
+|---|---|---|
+| New metadata on a link into a closed folder opened the file to all. | The new file took the old one's mode, and the folders on the way had been its only guard. | They narrow its mode. |
+| boto3's presigned PUT with a content type was refused. | It repeats that header in the query. | A repeated one passes. |
+| An upload over a hard link, or of over 8 GiB, was refused only at its completion. | Replacing a name takes the right to write its folder. | The first is refused at its start. The second needs no such right now. |
+| Such an overwrite dropped the file's extended attributes. | We had left them out. | They are kept. |
+| A presigned PUT from JavaScript with SHA256 got `BadDigest`. | We excused only the CRC of no bytes. | Any checksum of no bytes is excused. |
+| rclone passed over a link's file whose name has a colon, and over a link into a closed folder. | It asks for `./NAME`; and the HEAD followed the link. | Both HEADs succeed. |
+| One refused key of a deletion left the others' folders. | All were pruned in one step. | Each is a step. |
+
+The other four are listed as open.
 
 ## Ceph's s3-tests
 

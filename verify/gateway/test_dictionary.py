@@ -16,6 +16,8 @@ from botocore.exceptions import ClientError
 from rig import User
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("GATEWAY_SEEDS", "1-3").split("-"))
+# A refused key of a deletion once kept the folders of the others.
+SEEDS = [*range(FIRST_SEED, LAST_SEED + 1), 502]
 NAMES = ["a", "a b", "a+b", "a%20b", " a", "a\r", "<&>", "é"]
 FOLDERS = ["", "", "d/", "d/e/", "d e/"]
 CALLS = 150
@@ -101,7 +103,7 @@ class Bucket:
         return {key.text: self.user.read(self.name, key.text) for key in listing.iterfind(".//{*}Key") if key.text}
 
 
-@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_call_changes_its_own_key_and_no_other(ada: User, bucket: str, seed: int) -> None:
     dice, refused = random.Random(seed), 0
     it = Bucket(ada, bucket, dice)

@@ -1,11 +1,14 @@
 """A write changes its own key and no other, and opens nothing to anybody."""
 
+import os
 import random
 import socket
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from rig import MIB, Cluster, User, read_reply, refusal, send_head
+from rig import MIB, PROGRAM, Cluster, User, eventually, read_reply, refusal, send_head
 
 
 def begin_put(user: User, path: str, size: int = 1, **conditions: str) -> socket.socket:
@@ -52,6 +55,36 @@ def test_new_metadata_reaches_no_other_name(ada: User, bucket: str) -> None:
         (b"x", "a"),
         (b"x", "b"),
     ]
+
+
+def test_what_replaces_a_link_into_a_closed_folder_is_closed(ada: User, eve: User) -> None:
+    top = ada.name
+    ada.put(f"/{top}/closed/x", b"x")
+    ada.pactfs("ln", "-s", "closed/x", f"/{top}/link")
+    ada.pactfs("chmod", "700", f"/{top}/closed")
+    ada.s3.copy_object(Bucket=top, Key="link", CopySource=f"{top}/link", MetadataDirective="REPLACE")
+    assert (ada.read(top, "link"), refusal(eve.s3.get_object, Bucket=top, Key="link")) == (b"x", "AccessDenied")
+
+
+def test_what_replaces_a_link_keeps_its_extended_attributes(ada: User, bucket: str, tmp_path: Path) -> None:
+    ada.put(f"/{bucket}/a", b"old")
+    ada.pactfs("ln", f"/{bucket}/a", f"/{bucket}/b")
+    with subprocess.Popen([PROGRAM, "mount", "--cluster", ada.file, tmp_path]) as mount:
+        try:
+            eventually(lambda: os.path.ismount(tmp_path))
+            os.setxattr(tmp_path / bucket / "a", "user.sample", b"42")
+            ada.s3.put_object(Bucket=bucket, Key="b", Body=b"new")
+            assert os.getxattr(tmp_path / bucket / "b", "user.sample") == b"42"
+        finally:
+            mount.terminate()
+
+
+def test_an_upload_over_a_link_that_may_not_be_replaced_is_refused_at_its_start(ada: User, eve: User) -> None:
+    ada.put(f"/{ada.name}/a", b"old")
+    ada.pactfs("chmod", "666", f"/{ada.name}/a")
+    eve.s3.create_multipart_upload(Bucket=ada.name, Key="a")
+    ada.pactfs("ln", f"/{ada.name}/a", f"/{ada.name}/b")
+    assert refusal(eve.s3.create_multipart_upload, Bucket=ada.name, Key="a") == "AccessDenied"
 
 
 def test_the_folders_that_go_with_a_key_are_those_that_its_commit_made(ada: User, bucket: str) -> None:
@@ -126,8 +159,11 @@ def test_an_object_of_more_blocks_than_one_commit_holds_is_completed_and_copied(
         ada.s3.put_object(Bucket=bucket, Key=key, Body=content)
     ada.pactfs("chmod", "600", f"/{bucket}/genome")
     join("gib", ["seed"] * 64)
+    # To overwrite a file takes no right to write its folder.
+    ada.pactfs("chmod", "500", f"/{bucket}")
     join("genome", ["gib"] * 100 + ["end"])
     ada.s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/genome")
+    ada.pactfs("chmod", "700", f"/{bucket}")
     for key in ["genome", "copy"]:
         for wanted, content in [("-5", seed[-2:] + b"end"), (f"{(37 << 30) - 2}-{(37 << 30) + 1}", seed[-2:] + seed[:2])]:
             assert ada.s3.get_object(Bucket=bucket, Key=key, Range=f"bytes={wanted}")["Body"].read() == content

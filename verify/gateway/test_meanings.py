@@ -93,6 +93,7 @@ def test_a_presigned_urls_parameters_count_as_headers(ada: User, bucket: str) ->
 
     # That SDK signs the checksum of the body that it has not been given.
     assert put({"x-amz-checksum-crc32": "AAAAAA==", "x-amz-sdk-checksum-algorithm": "CRC32"}, b"any").status == 200
+    assert put({"x-amz-checksum-sha256": base64.b64encode(hashlib.sha256().digest()).decode()}, b"any").status == 200
     stated = {"x-amz-checksum-sha256": base64.b64encode(hashlib.sha256(b"hello").digest()).decode(), "x-amz-meta-sample": "42"}
     assert (put(stated, b"hello").status, put(stated, b"jello").code) == (200, "BadDigest")
     for query in [{"x-amz-copy-source": f"{bucket}/other"}, {"x-amz-acl": "public-read"}, {"x-amz-object-lock-legal-hold": "ON"}]:
@@ -101,6 +102,13 @@ def test_a_presigned_urls_parameters_count_as_headers(ada: User, bucket: str) ->
     url = ada.client(signature_version="s3").generate_presigned_url("put_object", {"Bucket": bucket, "Key": "x"})
     assert fetch(url + "&x-amz-meta-sample=43", "PUT", body=b"").code == "AccessDenied"
     assert (ada.read(bucket, "x"), ada.s3.head_object(Bucket=bucket, Key="x")["Metadata"]) == (b"hello", {"sample": "42"})
+
+
+def test_a_presigned_put_of_version_2_may_state_its_type_and_its_md5(ada: User, bucket: str) -> None:
+    md5 = base64.b64encode(hashlib.md5(b"x").digest()).decode()
+    asked = {"Bucket": bucket, "Key": "x", "ContentType": "text/csv", "ContentMD5": md5}
+    url = ada.client(signature_version="s3").generate_presigned_url("put_object", asked)
+    assert fetch(url, "PUT", {"Content-Type": "text/csv", "Content-MD5": md5}, b"x").status == 200
 
 
 def test_a_body_has_a_length_or_comes_in_chunks(ada: User, bucket: str) -> None:

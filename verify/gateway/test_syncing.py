@@ -68,10 +68,17 @@ def test_a_links_page_has_all_of_its_folder(ada: User, tmp_path: Path) -> None:
 def test_rclone_gets_all_of_a_link_or_fails(ada: User, eve: User, tmp_path: Path) -> None:
     top = f"/{ada.name}"
     ada.put(f"{top}/run42/x", b"x")
+    ada.put(f"{top}/chr1:100", b"x")
     for target, name in [("run42", "current"), ("..", "run42/up")]:
         ada.pactfs("ln", "-s", target, f"{top}/{name}")
     assert rclone_from(eve.share(top), tmp_path / "whole") == 0
     assert sorted(str(it.relative_to(tmp_path)) for it in tmp_path.rglob("x")) == ["whole/current/x", "whole/run42/x"]
+    assert (tmp_path / "whole/chr1:100").exists()
+    ada.put(f"{top}/closed/x", b"x")
+    ada.pactfs("ln", "-s", "closed/x", f"{top}/link")
+    ada.pactfs("chmod", "700", f"{top}/closed")
+    assert [fetch(eve.share(top) + "link", method).status for method in ["HEAD", "GET"]] == [200, 403]
+    ada.pactfs("chmod", "755", f"{top}/closed")
     ada.pactfs("chmod", "600", f"{top}/run42/x")
     assert rclone_from(eve.share(top), tmp_path / "part") != 0
 

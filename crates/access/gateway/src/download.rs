@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use pactfs_client::{FileRange, Files};
-use pactfs_types::op::{Answer, Op, Stat};
+use pactfs_types::op::{Answer, Kind, Op, Stat};
 use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath, Result};
 use s3s::{S3Error, S3Result, dto, s3_error};
@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::callers::{Admitted, Caller, own_answers};
 use crate::conditions::Conditions;
-use crate::errors::{OrS3, from_fs, is_absence, no_such_key, unexpected};
+use crate::errors::{OrS3, from_fs, is_absence, is_closed, no_such_key, unexpected};
 use crate::headers::{set, text};
 use crate::object::{Look, Object};
 
@@ -150,9 +150,12 @@ pub async fn download(admitted: &Admitted, wanted: Wanted<'_>) -> S3Result<Downl
     let look = if caller.info.scope == Scope::S3 { Look::Headers } else { Look::Note };
     let mut begun = begin(caller, path, look, first_bytes).await;
     // rclone passes in silence over a link's file whose HEAD fails, and fails if its GET does. The folder's page shows as much.
-    if wanted.is_head && caller.info.scope != Scope::S3 && begun.as_ref().is_err_and(|it| it.kind == ErrorKind::Denied)
-    {
-        begun = begin(caller, path, Look::Stat, None).await;
+    if wanted.is_head && caller.info.scope != Scope::S3 && begun.as_ref().is_err_and(is_closed) {
+        let own = caller.run(&caller.files, vec![Op::Stat { path: path.clone(), follow: false }]).await;
+        begun = own.and_then(Object::from_answers).map(|mut own| {
+            own.stat.kind = if own.stat.kind == Kind::Symlink { Kind::File } else { own.stat.kind };
+            (own, Vec::new())
+        });
     }
     let (mut object, mut first) = begun.map_err(of_read)?;
     let (mut selection, mut files) = (wanted.select(&object)?, caller.files.clone());

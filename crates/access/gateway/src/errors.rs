@@ -50,6 +50,11 @@ pub fn is_absence(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
+/// Whether permissions refuse a path, and not a symbolic link that leads out of its bucket or shared folder.
+pub fn is_closed(error: &Error) -> bool {
+    error.kind == ErrorKind::Denied && !error.message.contains(" leads out of ")
+}
+
 pub trait OrS3<T> {
     fn or_s3(self) -> Result<T, S3Error>;
 }

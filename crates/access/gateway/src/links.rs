@@ -43,6 +43,8 @@ async fn serve(callers: &Callers, request: &Parts, rest: &str) -> S3Result<Respo
     let admitted = admitted.admit()?;
     keep_place(&request.extensions);
     let below = percent_decode_str(below).decode_utf8().map_err(|_| s3_error!(InvalidURI, "a name is not UTF-8"))?;
+    // rclone asks so for a name that has a colon.
+    let below = Vec::from_iter(below.split('/').filter(|name| *name != ".")).join("/");
     below.split_terminator('/').try_for_each(check_name).map_err(|_| s3_error!(InvalidURI, "that can be no path"))?;
     let path = match is_folder {
         true => top.join(&below).or_s3()?,

@@ -571,7 +571,7 @@ pub enum IfExists {
 pub enum Detachment {
     Empty,
     WithBytes,
-    /// As `Empty`, and even a file that has no other name gives way.
+    /// As `Empty`, and even a file that has no other name gives way, whoever may write its folder.
     Anew,
 }
 

@@ -101,7 +101,8 @@ async fn delete(caller: &Caller, bucket: &str, deletions: &[Deletion]) -> S3Resu
     let folders_of =
         |it: &Deletion| [it.path.must_be_folder().then(|| it.path.clone().without_final_slash()), it.path.parent()];
     // The keys are gone whatever becomes of this. What it leaves shows in listings, and can be deleted.
-    _ = prune(caller, deletions.iter().flat_map(folders_of).flatten().collect()).await;
+    let done = deletions.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
+    _ = prune(caller, done.flat_map(|(it, _)| folders_of(it)).flatten().collect()).await;
     Ok(refusals)
 }
 
@@ -170,7 +171,9 @@ async fn prune(caller: &Caller, mut folders: BTreeSet<FsPath>) -> S3Result<()> {
         }
         let remove = async |txn: Transaction| {
             let certain = needless(caller, &txn, likely.clone()).await.or_s3()?;
-            Ok((certain.into_iter().map(|path| Op::Remove { path, what: Removal::EmptyFolder }).collect(), ()))
+            // One that the user may not remove must not keep the others.
+            let steps = certain.into_iter().map(|path| vec![Op::Remove { path, what: Removal::EmptyFolder }]).collect();
+            caller.run_each(&txn, steps).await.or_s3().map(|_| (Step::new(), ()))
         };
         caller.transact(remove).await?;
         folders = likely.iter().filter_map(FsPath::parent).collect();

@@ -5,6 +5,7 @@
 //! that takes the right to write it.
 
 use pactfs_client::Files;
+use pactfs_types::acl::WRITE;
 use pactfs_types::op::{Answer, Detachment, IfExists, Kind, Op, Rights, Step};
 use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath};
@@ -76,14 +77,19 @@ impl Target {
 
     /// Refuses now what the commit would refuse after a long upload.
     pub async fn check_rights(&self, caller: &Caller) -> S3Result<()> {
-        let check = match self.existing {
-            Some(_) => Op::CheckRights { path: self.path.clone(), rights: Rights { write: true, ..Rights::default() } },
-            None => Op::CheckRights {
-                path: format!("{}/", self.folders[self.found - 1]).parse().or_s3()?,
-                rights: Rights { write: true, execute: true, ..Rights::default() },
-            },
-        };
-        match caller.run(&caller.files, vec![check]).await {
+        let write = Rights { write: true, ..Rights::default() };
+        let path = format!("{}/", self.folders[self.found - 1]).parse().or_s3()?;
+        let mut checks = vec![Op::CheckRights { path, rights: Rights { execute: true, ..write } }];
+        if let Some(existing) = self.existing.as_ref().filter(|it| it.stat.kind == Kind::File) {
+            let own = vec![Op::Stat { path: self.path.clone(), follow: false }];
+            let own = caller.run(&caller.files, own).await.and_then(Object::from_answers);
+            if own.is_ok_and(|own| own.stat.inode == existing.stat.inode && own.stat.links == 1) {
+                checks = vec![Op::CheckRights { path: self.path.clone(), rights: write }];
+            } else if !existing.stat.permissions().allow(&caller.client.whoami().await.or_s3()?, WRITE) {
+                return Err(from_fs(Error::denied(format!("you may not write the file that {} shows", self.path))));
+            }
+        }
+        match caller.run(&caller.files, checks).await {
             // It has been removed meanwhile, and the commit will make it again.
             Err(error) if is_absence(&error) => Ok(()),
             checked => checked.map(drop).or_s3(),

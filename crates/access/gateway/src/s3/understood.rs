@@ -8,6 +8,7 @@
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use s3s::{S3Result, s3_error};
 
+use crate::checksums::{Algorithm, Hasher};
 use crate::headers::{parameter, parameters, text};
 
 /// These are handled for every operation, or ask for nothing: objects are private, in one class, and have no tags or locks.
@@ -31,9 +32,6 @@ const SIGNATURE: [&str; 9] = [
     "x-amz-signedheaders",
     "x-amz-user-agent",
 ];
-
-/// Amazon's SDK for JavaScript signs this into every presigned PUT. It is the CRC of the body that it was not given.
-const CHECKSUM_OF_NO_BODY: (&str, &str) = ("x-amz-checksum-crc32", "AAAAAA==");
 
 /// What an operation understands, beside [`EVERYWHERE`].
 fn rules_of(operation: &str) -> Option<&'static str> {
@@ -98,9 +96,10 @@ pub fn check(operation: &str, method: &Method, uri: &Uri, headers: &HeaderMap) -
     let mut in_query = HeaderMap::new();
     for (name, value) in parameters(uri) {
         let header = name.to_ascii_lowercase();
-        if SIGNATURE.contains(&header.as_str())
-            || text(headers, &header) == Some(&value) && header.starts_with("x-amz-")
-        {
+        // boto3 repeats in the query the headers that it has signed by version 2.
+        let may_repeat = header.starts_with("x-amz-") || ["content-md5", "content-type"].contains(&header.as_str());
+        let is_repeated = may_repeat && text(headers, &header) == Some(&value);
+        if SIGNATURE.contains(&header.as_str()) || is_repeated {
             continue;
         } else if header.starts_with("x-amz-") {
             // `s3s` has routed and parsed the request without them, so they can be none of an operation's own.
@@ -122,8 +121,12 @@ pub fn check(operation: &str, method: &Method, uri: &Uri, headers: &HeaderMap) -
             }
         }
     }
-    if text(&in_query, CHECKSUM_OF_NO_BODY.0) == Some(CHECKSUM_OF_NO_BODY.1) {
-        in_query.remove(CHECKSUM_OF_NO_BODY.0);
+    // Amazon's SDK for JavaScript signs into every presigned PUT the checksum of the body that it was not given.
+    if let Ok(algorithm @ Some(_)) = Algorithm::of_request(&in_query)
+        && let Some((algorithm, of_nothing)) = Hasher::new(algorithm).finish().checksum
+        && text(&in_query, algorithm.header()) == Some(&of_nothing)
+    {
+        in_query.remove(algorithm.header());
         in_query.remove("x-amz-sdk-checksum-algorithm");
     }
     Ok(HeadersInQuery(in_query))

@@ -19,7 +19,7 @@ use s3s::S3Result;
 
 use super::place::{found_bucket, path_of, path_of_any_length, stat_folder};
 use crate::callers::Caller;
-use crate::errors::{OrS3, from_fs, is_absence, unexpected};
+use crate::errors::{OrS3, from_fs, is_absence, is_closed, unexpected};
 use crate::object::{Look, Object};
 
 /// How many items a request asks about. It is the first of these until we have seen how many names folders have.
@@ -235,7 +235,7 @@ impl<'a> Walk<'a> {
                 Item::Name => object_of(next(), next())?.into_iter().for_each(|it| self.add_found(key.clone(), it)),
                 Item::Link(link) => match (next(), next()) {
                     // It may well lead to a file, which a GET is then refused.
-                    (Err(error), _) if error.kind == ErrorKind::Denied && !error.message.contains(" leads out of ") => {
+                    (Err(error), _) if is_closed(&error) => {
                         self.add(key, Item::Object(link));
                     }
                     (stat, note) => {

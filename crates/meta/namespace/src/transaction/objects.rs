@@ -6,14 +6,14 @@ use std::iter;
 
 use bytes::Bytes;
 use pactfs_types::acl::AclChange;
-use pactfs_types::objects::IMPLIED_FOLDER;
-use pactfs_types::op::{AttributeChange, Detachment, Fields, Kind};
+use pactfs_types::objects::{HEADERS_XATTR, IMPLIED_FOLDER};
+use pactfs_types::op::{AttributeChange, Detachment, Fields, Kind, Xattrs};
 use pactfs_types::{ErrorKind, Format, FsPath, InodeId, Result};
 
 use super::Transaction;
 use super::census::Census;
-use super::resolve::{Resolution, WRITE};
-use crate::rows::{DirEntry, Inode, moved_key, note_key};
+use super::resolve::{Resolution, Resolved, WRITE};
+use crate::rows::{DirEntry, Inode, moved_key, note_key, xattrs_key};
 
 const OF_ALL_BUT_THE_OWNER: u16 = 0o077;
 
@@ -37,16 +37,13 @@ impl Transaction {
     /// For [`Op::Detach`](pactfs_types::op::Op::Detach).
     pub(super) fn detach(&mut self, path: &FsPath, how: Detachment) -> Result<()> {
         let place = self.resolve(path, Resolution::ToName)?;
-        let entry = match place.entry {
-            Some(entry) if entry.kind == Kind::Symlink => entry,
-            Some(entry)
-                if entry.kind == Kind::File && (how == Detachment::Anew || self.has_other_names(entry.inode)?) =>
-            {
-                entry
-            }
+        let Some(entry) = place.entry.filter(|it| matches!(it.kind, Kind::File | Kind::Symlink)) else { return Ok(()) };
+        // To renew a file that has only this name does no more than to truncate it, and takes no more right.
+        let name = match place.name.as_deref() {
+            _ if entry.kind == Kind::Symlink || self.has_other_names(entry.inode)? => self.require_rename(&place)?,
+            Some(name) if how == Detachment::Anew => name,
             _ => return Ok(()),
         };
-        let name = self.require_rename(&place)?;
         let successor = match self.open_file(path, WRITE) {
             Ok((file, shared)) => {
                 let into = (place.folder_id(), &place.folder);
@@ -56,7 +53,12 @@ impl Transaction {
                 } else {
                     self.make(into, Kind::File, Default::default(), (shared.copies, shared.coding), None)?
                 };
-                let mode = shared.mode_without_set_id();
+                let mut xattrs: Xattrs = self.read(xattrs_key(file)).unwrap_or_default();
+                xattrs.remove(HEADERS_XATTR);
+                if how != Detachment::WithBytes && !xattrs.is_empty() {
+                    self.put(xattrs_key(own.inode), &xattrs);
+                }
+                let mode = shared.mode_without_set_id() & !self.barred_on_the_way(&place, &shared)?;
                 self.put_inode(own.inode, &Inode { mode, created_ns: made.created_ns, born_in: None, ..shared });
                 Some(own)
             }
@@ -67,6 +69,21 @@ impl Transaction {
         self.release(entry, &place)?;
         self.set_name(place.folder_id(), name, successor);
         Ok(())
+    }
+
+    /// The digits of a file's mode that stand for somebody whom the folders between the link at `place` and that file may keep out.
+    fn barred_on_the_way(&mut self, place: &Resolved<'_>, file: &Inode) -> Result<u16> {
+        let end = self.resolve(place.path, Resolution::ThroughLinks)?;
+        let passed = end.ways_to_links.iter().filter(|it| it.kind == Kind::Dir).map(|it| it.inode);
+        let mut searchers = 0o011;
+        for folder in passed.chain(end.ancestors.iter().copied()).filter(|it| !place.ancestors.contains(it)) {
+            searchers &= self.read_folder(folder)?.permissions().mode_of_copy(Some(&file.group), &file.acls);
+        }
+        Ok(match searchers {
+            0o011 => 0,
+            0o010 => 0o007,
+            _ => OF_ALL_BUT_THE_OWNER,
+        })
     }
 
     fn has_other_names(&mut self, file: InodeId) -> Result<bool> {
