@@ -105,6 +105,10 @@ impl OwnerIds {
         let now_ns = now_ns();
         let ns = |time| if let TimeOrNow::SpecificTime(time) = time { to_ns(time) } else { now_ns };
         let owner = asked.uid.filter(|&uid| uid != self.uid(&stat.owner) && !self.is_roots_habit(uid));
+        // An administrator's `cp -p` could give its copy away, but then, not being root, could not set its permissions.
+        if self.ours() != 0 && owner.is_some_and(|uid| self.users.is_stand_in(uid)) {
+            return Err(FuseError(Errno::EPERM));
+        }
         let group = asked.gid.filter(|&gid| gid != self.groups.number(&stat.group));
         let (mode, acl) = asked.mode.map(|mode| self.groups.mode_to_set(stat, mode.bits())).unzip();
         let change = AttributeChange {
