@@ -12,7 +12,7 @@ use pactfs_namespace::{Block, FileScan, ReadView};
 use pactfs_types::batch::RowKey;
 use pactfs_types::coordinator::Refusal;
 use pactfs_types::metadata_backup::{BackupResponse, RestoreLosses};
-use pactfs_types::{BlockId, Error, NodeName, Position, wire};
+use pactfs_types::{BlockId, Error, InodeId, NodeName, Position, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::bad_copies::BadCopies;
@@ -23,9 +23,20 @@ const STEP_PAGES: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum LossSearch {
-    Blocks { after: Option<BlockId>, in_files: bool, in_snapshots: bool },
-    Snapshots { after: Option<(Position, RowKey)>, in_files: bool },
+    Blocks {
+        after: Option<BlockId>,
+        in_files: bool,
+        in_snapshots: bool,
+    },
+    Snapshots {
+        after: Option<(Position, RowKey)>,
+        in_files: bool,
+    },
     Names(FileScan),
+    /// Comes before `Snapshots`. A block that patches hide is in use, yet only snapshots show it. Since format 9.
+    Patched {
+        after: Option<InodeId>,
+    },
 }
 
 pub struct LossFinder {
@@ -70,6 +81,9 @@ impl LossFinder {
         let lost = |id| view.block(id).filter(|block| is_lost(id, block));
         // A job's goes with the job, which the scheduler ends.
         let pins = || view.named_pins().filter(|pin| pin.only_for.is_none());
+        let shows_loss = |position, file| {
+            ReadView::at(&self.context.store, position).extents(file, 0..u64::MAX).any(|it| lost(it.block).is_some())
+        };
         let then_files = |in_files: bool| in_files.then(|| LossSearch::Names(FileScan::default()));
         match search {
             LossSearch::Blocks { after, mut in_files, mut in_snapshots } => {
@@ -79,9 +93,18 @@ impl LossFinder {
                 }
                 match blocks.get(rows - 1) {
                     Some(&(last, _)) => Some(LossSearch::Blocks { after: Some(last), in_files, in_snapshots }),
-                    None => (in_files || in_snapshots).then_some(LossSearch::Snapshots { after: None, in_files }),
+                    None if in_files => Some(LossSearch::Patched { after: None }),
+                    None => in_snapshots.then_some(LossSearch::Snapshots { after: None, in_files }),
                 }
             }
+            LossSearch::Patched { after } => match view.patched_files(after).next() {
+                Some(patched) => {
+                    let damaged = pins().filter(|pin| shows_loss(pin.position, patched.file));
+                    found.snapshots.extend(damaged.map(|pin| pin.name));
+                    Some(LossSearch::Patched { after: Some(patched.file) })
+                }
+                None => Some(LossSearch::Snapshots { after: None, in_files: true }),
+            },
             LossSearch::Snapshots { after, in_files } => {
                 let after = after.as_ref().map(|(until, key)| (*until, &key[..]));
                 let versions = self.context.store.superseded(after, Position::NEWEST, rows);
@@ -97,13 +120,7 @@ impl LossFinder {
             LossSearch::Names(scan) => {
                 let mut files = Vec::new();
                 let next = scan.step(view, rows, |id| lost(id).is_some(), &mut files);
-                let shows_any = |position| {
-                    let then = ReadView::at(&self.context.store, position);
-                    files
-                        .iter()
-                        .flat_map(|&(file, _)| then.extents(file, 0..u64::MAX))
-                        .any(|it| lost(it.block).is_some())
-                };
+                let shows_any = |position| files.iter().any(|&(file, _)| shows_loss(position, file));
                 found.snapshots.extend(pins().filter(|pin| shows_any(pin.position)).map(|pin| pin.name));
                 found.files.extend(files.into_iter().map(|(_, path)| path));
                 next.map(LossSearch::Names)

@@ -83,7 +83,7 @@ impl Draft {
         self.note_own_change(&pin.name);
     }
 
-    /// For one that a restore has made again, in place of an earlier one.
+    /// Gives a backup's snapshot the time of its rows, which were read before it was made.
     pub fn backdate_snapshot(&mut self, name: &str, created_ms: u64) {
         if let Some(pin) = self.view().named_pin(name) {
             self.set_in_force(named_pin_key(name), &NamedSnapshot { created_ms, ..pin });

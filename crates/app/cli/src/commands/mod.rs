@@ -9,6 +9,7 @@ mod bench;
 mod by_courier;
 mod cluster;
 mod coding;
+mod damage;
 mod dashboard;
 mod edit;
 mod figures;

@@ -17,9 +17,10 @@ use pactfs_types::metadata_backup::{
 };
 use pactfs_types::op::Op;
 use pactfs_types::{ErrorKind, NodeName};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::asking::UNEXPECTED;
+use super::damage::Damage;
 use super::metadata_backup::{self as backup, ask};
 use crate::context::Context;
 use crate::{output, units};
@@ -70,12 +71,12 @@ async fn restore(context: &Context, client: &Client, file: &Path) -> Result<()> 
     await_coordinator(client).await.context("the backup is loaded; mend this, and run the command again")?;
     await_datanodes(client, namenode.holding().await?.datanodes).await?;
 
-    let damage = Damage::assess(context, client, Duration::MAX).await?;
+    let damage = assess(context, client, Duration::MAX).await?;
     let warning = format!(
         "Every change since {} is undone. Keys that the datanodes knew to be revoked stay so: check `pactfs user list`.",
         units::date(manifest.created_ms)
     );
-    let mut report = damage.describe(&manifest);
+    let mut report = damage.added_to(backup::describe(&manifest));
     report["warning"] = warning.as_str().into();
     context.report(&report, || {
         format!(
@@ -96,7 +97,7 @@ async fn finish(context: &Context, client: &Client, force: bool) -> Result<()> {
     if restore.stage == RestoreStage::Finished {
         return context.report(&backup::describe(&manifest), || format!("the restore of {words} is finished already"));
     }
-    let damage = match Damage::assess(context, client, if force { client.timeout() } else { Duration::MAX }).await {
+    let damage = match assess(context, client, if force { client.timeout() } else { Duration::MAX }).await {
         Err(error) if force => {
             output::note(format!("pactfs: cannot tell what is lost, so run `pactfs fsck` afterwards: {error:#}"));
             None
@@ -121,11 +122,15 @@ async fn finish(context: &Context, client: &Client, force: bool) -> Result<()> {
     // The backup's own snapshot was made after its rows were read. With this one its file is good for another restore.
     first.push(Op::CreateSnapshot { name: manifest.snapshot_name() });
     ask(client, BackupRequest::Finish { manifest: manifest.clone(), first }).await?;
-    context.announce(&damage.as_ref().map_or(backup::describe(&manifest), |it| it.describe(&manifest)), || {
+    context.announce(&damage.as_ref().map_or(backup::describe(&manifest), |it| it.added_to(backup::describe(&manifest))), || {
         let fate = if force { "If no datanode will return, `pactfs snapshot delete`" } else { "Deleted" };
         let deleted = damage.map(|it| it.in_words(fate)).unwrap_or_default();
         format!("finished the restore of {words}\n{deleted}Writes go on, and what was written after the backup is being deleted.")
     })
+}
+
+async fn assess(context: &Context, client: &Client, patience: Duration) -> Result<Damage> {
+    Damage::assess(client, patience, |path| context.report(&json!({"lost": path}), || format!("lost: {path}"))).await
 }
 
 struct Namenode<'a> {
@@ -193,75 +198,4 @@ async fn await_datanodes(client: &Client, mut awaited: Vec<NodeName>) -> Result<
         tokio::time::sleep(POLL_PAUSE).await;
     }
     Ok(())
-}
-
-/// What a restored filesystem lacks.
-#[derive(Default)]
-struct Damage {
-    lost_files: u64,
-    snapshots: BTreeSet<String>,
-    datanodes_down: BTreeSet<NodeName>,
-}
-
-impl Damage {
-    /// Waits for the datanodes' inventories, and prints each lost file as it is found, since they may be millions.
-    async fn assess(context: &Context, client: &Client, patience: Duration) -> Result<Self> {
-        let began = Instant::now();
-        let (mut damage, mut cursor, mut last) = (Self::default(), None, String::new());
-        let progress = output::progress(None, "{spinner} looking for lost files; {msg}");
-        loop {
-            let (found, next) = match ask(client, BackupRequest::FindLosses { cursor: cursor.clone() }).await? {
-                BackupResponse::Losses { found, next } => (found, next),
-                BackupResponse::Waiting(why) => {
-                    ensure!(began.elapsed() < patience, "{why}");
-                    progress.set_message(why);
-                    tokio::time::sleep(POLL_PAUSE).await;
-                    continue;
-                }
-                _ => bail!(UNEXPECTED),
-            };
-            for path in found.files {
-                if path != last {
-                    progress.suspend(|| context.report(&json!({"lost": path}), || format!("lost: {path}")))?;
-                    (damage.lost_files, last) = (damage.lost_files + 1, path);
-                }
-            }
-            progress.set_message(format!("{} so far", damage.lost_files));
-            damage.snapshots.extend(found.snapshots);
-            damage.datanodes_down.extend(found.datanodes_down);
-            cursor = next;
-            if cursor.is_none() {
-                return Ok(damage);
-            }
-        }
-    }
-
-    fn describe(&self, manifest: &BackupManifest) -> Value {
-        let mut report = backup::describe(manifest);
-        report["lost_files"] = self.lost_files.into();
-        report["lost_snapshots"] = json!(self.snapshots);
-        report["datanodes_down"] = json!(self.datanodes_down);
-        report
-    }
-
-    /// Whole lines. `fate` is what becomes of the snapshots.
-    fn in_words(&self, fate: &str) -> String {
-        let mut text = String::new();
-        if !self.datanodes_down.is_empty() {
-            text += &format!("These datanodes are down: {}.\n", output::list(&self.datanodes_down));
-        }
-        if !self.snapshots.is_empty() {
-            let names = output::list(&self.snapshots);
-            text += &format!(
-                "{fate} these snapshots, which lack blocks, as when they were deleted after the backup: {names}.\n"
-            );
-        }
-        text
-    }
-
-    fn require_no_lost_files(&self) -> Result<()> {
-        let lost = self.lost_files;
-        ensure!(lost == 0, "{lost} of the files are lost: some of their blocks are on no datanode that is up");
-        Ok(())
-    }
 }

@@ -14,6 +14,7 @@ use pactfs_types::{Format, coordinator};
 use serde_json::json;
 
 use super::asking::{UNEXPECTED, ask_block_manager};
+use super::damage::Damage;
 use crate::context::Context;
 use crate::{output, units};
 
@@ -27,6 +28,7 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         return context.announce(&json!({"rolled_back": false, "accepted": false}), nothing);
     };
     let Rollback { newest, witness, resumed_at } = rollback;
+    let damage = find_damage(client).await;
     if yes {
         give_up_newer_commits(client, newest.generation).await?;
     }
@@ -43,6 +45,7 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         "bytes": bytes,
         "datanodes_uncounted": uncounted,
     });
+    let answer = damage.iter().fold(answer, |answer, it| it.added_to(answer));
     context.announce(&answer, || {
         let (seen, size) = (units::date(seen_ms), units::size(bytes));
         let mut lines = vec![
@@ -58,12 +61,40 @@ pub async fn accept(context: &Context, client: &Client, yes: bool) -> Result<()>
         if !uncounted.is_empty() {
             lines.push(format!("There may be more on {}.", output::list(&uncounted)));
         }
+        lines.extend(damage.iter().flat_map(advise_on));
         lines.push(match yes {
             true => "Those commits are given up, and their blocks will be deleted. Writes go on.".into(),
             false => "Nothing has changed. To give those commits up and delete their blocks, add --yes.".into(),
         });
         lines.join("\n")
     })
+}
+
+/// Lost files go to stderr, so that the report stays one value. Nothing that goes wrong here may keep writes waiting.
+async fn find_damage(client: &Client) -> Option<Damage> {
+    let tell = |path: &str| {
+        output::note(format!("lost: {path}"));
+        Ok(())
+    };
+    let found = Damage::assess(client, COUNTING_TIME_MAX, tell).await;
+    found
+        .map_err(|error| output::note(format!("pactfs: cannot tell what is lost, so run `pactfs fsck`: {error:#}")))
+        .ok()
+}
+
+fn advise_on(Damage { lost_files, snapshots, .. }: &Damage) -> Vec<String> {
+    let mut lines = Vec::new();
+    if *lost_files > 0 {
+        lines.push(format!("{lost_files} of the older files have blocks that are on no datanode that is up."));
+    }
+    if !snapshots.is_empty() {
+        lines.push(format!(
+            "These snapshots lack blocks, as when they were deleted by the newer commits: {}. If no datanode that has \
+             them will return, `pactfs snapshot delete` each once writes go on.",
+            output::list(snapshots)
+        ));
+    }
+    lines
 }
 
 async fn give_up_newer_commits(client: &Client, generation: u32) -> Result<()> {

@@ -126,6 +126,7 @@ impl Coordinator {
             let mut transaction = this.begin_within(draft, user, &export.pin);
             transaction.run(&[Op::CreateSnapshot { name: export.manifest.snapshot_name() }])?;
             draft.commit(&transaction, &[])?;
+            draft.backdate_snapshot(&export.manifest.snapshot_name(), export.manifest.created_ms);
             // Its pin lasts until the batch has one of its own.
             Ok::<_, Error>(Some(export))
         });
