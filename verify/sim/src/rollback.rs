@@ -45,6 +45,8 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
     if fails_over {
         replace_coordinator(world).await?;
     }
+    let builder = world.client(Role::User);
+    builder.mkdir(&path("/foundation")).await.map_err(text)?;
     writer.mkdir(&path("/later")).await.map_err(text)?;
     writer.put(&new, "new".into()).await.map_err(text)?;
     // A mark of a new view is durable at once. Any other is written after the next report.
@@ -128,6 +130,7 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
         if world.client(Role::User).read(&new).await.map_err(text)? != "new" {
             return Err("the newer file has changed".into());
         }
+        builder.mkdir(&path("/built-on-it")).await.map_err(text)?;
     } else {
         world.count("rollbacks accepted");
         let late = dice.pick(&datanodes);
@@ -135,6 +138,10 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
         accept(world, loss).await?;
         host.sleep(dice.millis(1..=5000)).await;
         world.start(late.name);
+        match builder.mkdir(&path("/built-on-it")).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => {}
+            other => return Err(format!("a client whose commit was given up goes on, with {other:?}")),
+        }
     }
     let user = world.client(Role::User);
     user.mkdir(&path("/afterwards")).await.map_err(text)?;

@@ -11,7 +11,7 @@ use crate::figures::{Admitting, Batching, Commits, JobCalls, Replicating};
 use crate::file_pins::{PinClaim, PinRequest, PinResponse};
 use crate::format::Since;
 pub use crate::grant::Grant;
-use crate::history::CommitMark;
+use crate::history::{BatchId, CommitMark};
 use crate::metadata_backup::{BackupRequest, BackupResponse, LoadRequest};
 use crate::namenodes::{NamenodeChange, NamenodeList};
 use crate::op::{Located, Op, Step, StepResult};
@@ -423,6 +423,10 @@ pub struct Execute {
     pub tickets: Option<Box<TicketsWanted>>,
     /// A gateway shows the S3 key that opened the session, since a thief of the gateway's own key can guess the session's id.
     pub token: Option<Token>,
+    /// With a commit that writes, a batch that is no older than the client's confirmed commits. A user's is refused if the
+    /// namenodes have lost that batch.
+    #[serde(with = "Since::<9>")]
+    pub built_on: Option<BatchId>,
 }
 
 /// The fields of a [`Request::Allocate`] that say which tickets it wants.
@@ -466,7 +470,7 @@ pub enum Executed {
     /// `results` is missing if an earlier copy of the request made the commit.
     Committed {
         results: Option<Vec<StepResult>>,
-        /// If the request had receipts.
+        /// If the request had receipts, or was a user's.
         #[serde(with = "crate::format::Since::<7>")]
         mark: Option<Box<Signed<CommitMark>>>,
     },

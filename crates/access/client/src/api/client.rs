@@ -66,6 +66,12 @@ impl Client {
         self.login.check_before_commits(check);
     }
 
+    /// Once a restore of the metadata or a rollback has undone a commit of a user's client, its later commits are refused.
+    /// Call this before work that relies on none of the earlier ones. It covers all clients that share these connections.
+    pub fn forget_commits(&self) {
+        self.login.cluster.confirmed.forget();
+    }
+
     /// A client on any host and network, such as a node's own or the simulator's.
     pub fn new(host: Host, network: Arc<dyn Network>, roster: &Roster, options: Options) -> Self {
         Self::of(Login::new(DataPlane::new(ClusterLink::new(host, network, roster, options)), None))

@@ -13,6 +13,7 @@ use pactfs_types::coordinator::{Outcome, Request, Response, Status};
 use pactfs_types::delegation::Delegation;
 use pactfs_types::{BlockId, Error, NodeName, Result, block_manager};
 
+use super::confirmed::ConfirmedCommits;
 use super::datanodes::Datanodes;
 use super::errors::{link_error, unexpected};
 use super::members::{Members, Saving};
@@ -32,6 +33,7 @@ pub struct ClusterLink {
     pub coordinator: CoordinatorLink,
     pub members: Members,
     pub datanodes: Arc<Datanodes>,
+    pub confirmed: ConfirmedCommits,
 }
 
 impl ClusterLink {
@@ -41,7 +43,7 @@ impl ClusterLink {
             CoordinatorLink::stretching(&host, &network, roster, options.overload_stretch, options.outages.clone());
         let datanodes = Datanodes::new(host.clone(), network, coordinator.clone(), options.clone());
         let members = Members::new(host.clone(), coordinator.clone());
-        Arc::new(Self { host, options, coordinator, members, datanodes })
+        Arc::new(Self { host, options, coordinator, members, datanodes, confirmed: ConfirmedCommits::default() })
     }
 
     /// When to give up on something begun now.

@@ -14,9 +14,11 @@
 //! | `latencies` | which datanodes answer short reads late |
 //! | `hedging` | concurrent calls, any of which may stall |
 //! | `witnesses` | telling datanodes of a commit |
+//! | `confirmed` | how far our commits reach, in case a restore undoes them |
 //! | `errors` | the errors of a call, as the library reports them |
 
 pub mod cluster;
+pub mod confirmed;
 pub mod datanodes;
 pub mod errors;
 pub mod hedging;

@@ -40,6 +40,7 @@ pub struct RequestLog {
     answered: Vec<(usize, usize)>,
     encoded: Vec<u8>,
     pub never_commits: bool,
+    has_effect: bool,
     commit_possibly_sent: bool,
     waits: WaitMeter,
 }
@@ -85,6 +86,7 @@ impl RequestLog {
             answered: Vec::new(),
             encoded: Vec::new(),
             never_commits: false,
+            has_effect: false,
             commit_possibly_sent: false,
             waits,
         }
@@ -132,6 +134,8 @@ impl RequestLog {
         let (mut number, mut previous, mut furthest, mut deadline) = (newest, newest, 0, cluster.deadline());
         let (room_deadline, mut shortages) = (cluster.deadline(), 0);
         let mut reign = cluster.coordinator.reign();
+        self.has_effect = self.has_effect || entry.has_effect();
+        let built_on = (commit && self.has_effect).then(|| cluster.confirmed.mark()).flatten();
         loop {
             // A long log may take longer than the timeout to replay, which is no reason to lose its work.
             if number > std::mem::replace(&mut previous, number).max(furthest) {
@@ -151,6 +155,7 @@ impl RequestLog {
                 replayed: self.following(number, cluster.options.replay_bytes_max),
                 tickets: tickets.clone().filter(|_| number == newest).map(Box::new),
                 token: self.token,
+                built_on: built_on.filter(|_| commit).map(|mark| mark.batch),
             });
             if !commit {
                 self.waits.count(|it| &mut it.steps);
@@ -180,7 +185,10 @@ impl RequestLog {
             };
             let (grant, reply) = match executed {
                 Executed::Committed { results, mark } => {
-                    if let Some(mark) = mark {
+                    if let Some(mark) = mark.as_ref().filter(|_| self.has_effect) {
+                        cluster.confirmed.note(built_on, mark.claim.mark);
+                    }
+                    if let Some(mark) = mark.filter(|_| !entry.receipts.is_empty()) {
                         let _waiting = self.waits.begin(&cluster.host, |it| &mut it.witness_us);
                         leave_mark(cluster, *mark, &entry.receipts).await;
                     }

@@ -135,6 +135,7 @@ impl NumberedFiles {
             receipts,
             commit: true,
             waits_for_room: false,
+            built_on: None,
             replayed: Vec::new(),
             token: None,
             tickets: None,

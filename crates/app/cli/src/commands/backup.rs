@@ -126,6 +126,8 @@ impl CreateArgs {
         let backup = Backup { client: client.clone(), address, key, jobs, every, is_afresh, compares_all };
         loop {
             let began = Instant::now();
+            // Each run finds out for itself whether the metadata was restored.
+            client.forget_commits();
             let created = backup.create(|warning| output::note(format!("pactfs: {warning}"))).await;
             let announced = created.and_then(|created| announce(context, created));
             let Some(every) = every else { return announced };

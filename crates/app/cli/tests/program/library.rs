@@ -298,6 +298,7 @@ async fn the_coordinator_refuses_a_readers_commit() {
         waits_for_room: false,
         replayed: Vec::new(),
         token: None,
+        built_on: None,
         tickets: None,
     };
     let refusal = client.request(&Request::Execute(commit)).await.unwrap_err();

@@ -40,6 +40,7 @@ mod namesakes;
 mod offsite;
 mod offsite_faults;
 mod old_folders;
+mod older_rows;
 mod operations;
 mod outlasting;
 mod quotas;

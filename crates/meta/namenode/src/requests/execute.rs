@@ -82,6 +82,9 @@ impl Coordinator {
         if session.txn(request.txn.seq).is_none() {
             self.gate.check_ledger_room(&session.user, 1)?;
         }
+        if let Some(error) = self.find_undone(peer, request.built_on).await? {
+            return Box::pin(self.refuse(request.txn, error)).await;
+        }
         let warrant = request.warrant.as_deref();
         let user = user_within(ReadView::newest(&self.store), peer, &session, warrant);
         let user = match user.and_then(|user| check_count(&request.steps).map(|()| user)) {

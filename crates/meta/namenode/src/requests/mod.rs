@@ -22,6 +22,7 @@ mod retry;
 pub(crate) mod steps;
 mod tickets;
 mod tokens;
+mod undone;
 mod uploads;
 
 use pactfs_net::Call;
@@ -76,9 +77,9 @@ impl Coordinator {
                     let steps = request.steps.iter().chain(request.replayed.iter().flatten());
                     steps.flatten().try_for_each(Op::check_user_note)?;
                 }
-                let has_receipts = !request.receipts.is_empty();
+                let needs_mark = !request.receipts.is_empty() || undone::builds_on_commits(peer);
                 match self.execute(peer, applicant, request).await? {
-                    Executed::Committed { results, .. } if has_receipts => {
+                    Executed::Committed { results, .. } if needs_mark => {
                         Ok(Response::Executed(Executed::Committed { results, mark: self.commit_mark() }))
                     }
                     executed => Ok(Response::Executed(executed)),

@@ -169,6 +169,7 @@ async fn requests_that_wait_count_for_what_they_take() {
         receipts,
         commit: true,
         waits_for_room: false,
+        built_on: None,
         replayed: Vec::new(),
         token: None,
         tickets: None,

@@ -53,6 +53,7 @@ fn first_request(txn: TxnId, steps: Vec<Step>) -> Execute {
         receipts,
         commit: false,
         waits_for_room: false,
+        built_on: None,
         replayed: Vec::new(),
         token: None,
         tickets: None,

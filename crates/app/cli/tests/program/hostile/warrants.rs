@@ -105,6 +105,7 @@ async fn a_worker_has_the_rights_of_a_job_that_it_was_handed_and_only_while_that
                 commit: false,
                 warrant,
                 waits_for_room: false,
+                built_on: None,
                 replayed: Vec::new(),
                 token: None,
                 tickets: None,
