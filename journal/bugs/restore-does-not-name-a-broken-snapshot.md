@@ -9,6 +9,6 @@ The snapshot was back without its blocks. `admin restore` named none, and `wait-
 
 **Cost.** One step for each patched file, and only if a block that is in use is lost.
 
-**Test.** `a_restore_names_a_snapshot_whose_lost_block_is_hidden_by_patches`.
+**Test.** `a_restore_names_a_snapshot_whose_lost_block_is_hidden_by_patches`, which failed before.
 
 **Found by.** An independent test of the operator's tools.
