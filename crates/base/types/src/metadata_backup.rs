@@ -63,7 +63,7 @@ pub enum BackupRequest {
     Rows { id: u64, after: Option<(RowKey, BackupRowEnd)> },
     /// Makes the backup's snapshot. Answered by `Done`.
     Keep { id: u64, manifest: BackupManifest },
-    /// Takes a step in the search for what an unfinished restore lacks. Answered by `Losses` or `Waiting`.
+    /// Takes a step in the search for what an unfinished restore, or a pending rollback, lacks. Answered by `Losses` or `Waiting`.
     FindLosses { cursor: Option<Bytes> },
     /// Ends the restore of this backup, and commits `first` before any other write. Answered by `Done`.
     Finish { manifest: BackupManifest, first: Step },

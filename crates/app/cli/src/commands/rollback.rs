@@ -76,7 +76,7 @@ async fn find_damage(client: &Client) -> Option<Damage> {
         output::note(format!("lost: {path}"));
         Ok(())
     };
-    let found = Damage::assess(client, COUNTING_TIME_MAX, tell).await;
+    let found = Damage::assess(client, client.timeout(), tell).await;
     found
         .map_err(|error| output::note(format!("pactfs: cannot tell what is lost, so run `pactfs fsck`: {error:#}")))
         .ok()

@@ -67,7 +67,10 @@ impl Coordinator {
         let (datanodes, process) =
             (self.block_manager.datanodes(), |it: &DatanodeInfo| it.name.adder().unwrap_or(it.name));
         let unheard = datanodes.iter().filter(|it| it.live).map(process).find(|name| !self.revocations.has_heard(name));
-        if let Some(name) = unheard.filter(|_| self.host.now() < self.took_over + REVOCATIONS_WAIT_MAX) {
+        // Accepting a rollback sees to revocations by itself.
+        let is_restoring = pactfs_block_manager::unfinished_restore(ReadView::newest(&self.store)).is_some();
+        if let Some(name) = unheard.filter(|_| is_restoring && self.host.now() < self.took_over + REVOCATIONS_WAIT_MAX)
+        {
             return Ok(BackupResponse::Waiting(format!("{name} has yet to say which keys are revoked")));
         }
         self.repeat_revocations().await?;
