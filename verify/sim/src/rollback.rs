@@ -130,7 +130,7 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
         if world.client(Role::User).read(&new).await.map_err(text)? != "new" {
             return Err("the newer file has changed".into());
         }
-        builder.mkdir(&path("/built-on-it")).await.map_err(text)?;
+        build_on(&builder, Ok(())).await?;
     } else {
         world.count("rollbacks accepted");
         let late = dice.pick(&datanodes);
@@ -138,15 +138,22 @@ pub async fn drill(world: &Arc<World>) -> Verdict {
         accept(world, loss).await?;
         host.sleep(dice.millis(1..=5000)).await;
         world.start(late.name);
-        match builder.mkdir(&path("/built-on-it")).await {
-            Err(error) if error.kind == ErrorKind::Corrupt => {}
-            other => return Err(format!("a client whose commit was given up goes on, with {other:?}")),
-        }
+        build_on(&builder, Err(ErrorKind::Corrupt)).await?;
     }
     let user = world.client(Role::User);
     user.mkdir(&path("/afterwards")).await.map_err(text)?;
     until(world, "the blocks come to rest", async || world.check_blocks_at_rest()).await?;
     user.mkdir(&path("/at-last")).await.map_err(text)
+}
+
+/// A client follows only a later reign, and older disks with a slow clock have an earlier one. It then reaches nobody.
+async fn build_on(builder: &Client, expected: Result<(), ErrorKind>) -> Verdict {
+    let made = builder.mkdir(&"/built-on-it".parse().expect("it is a path")).await;
+    match made.clone().map_err(|error| error.kind) {
+        outcome if outcome == expected => Ok(()),
+        Err(ErrorKind::Unavailable) if builder.datanodes().await.is_err() => Ok(()),
+        _ => Err(format!("a client that outlasted a rollback got {made:?}, and not {expected:?}")),
+    }
 }
 
 fn text(error: pactfs_types::Error) -> String {
