@@ -28,6 +28,9 @@ Steady appenders do pay. For 20 s two mounts each had one that kept the log open
 
 A reader that opens beside uncommitted appends takes the lease for them. If another client's have come first, it gets a node of its own. At first the commit of those appends waited 3 s for that very reader to finish, and then marked it as misled.
 
+We had hoped to delete all of the readers' catching up. But after another client's change, a new reader gets the newest node while an idle writer keeps the old one, which later writers join. The mount's model found that such a reader missed its own mount's rewrite.
+So `parted_readers.rs` moves it on at each such commit, and not only when it asks for the size.
+
 ## The lease or a watch
 
 We did not mend each place that loses the lease. A node that lacks it has its pin's watch, and moves on when that fires. So the write that used to move a node, and check the old end, now finds it moved.

@@ -9,6 +9,6 @@ A writable descriptor has the newest version, as on a disk beside `cp`. An error
 
 **Cost.** Such a reader must open the file again. It used to move on.
 
-**Test.** `mount::like_a_disk::a_reader_does_not_read_on_in_another_clients_rewrite_to_which_a_writer_has_moved`, which failed before.
+**Test.** `mount::like_a_disk::a_reader_does_not_read_on_in_another_clients_rewrite_to_which_a_writer_has_moved`, which failed before. What is left has `bugs/open/open-file-mixes-two-versions`.
 
 **Found by.** An independent test of the mount.

@@ -8,6 +8,6 @@
 
 **Cost.** One more thread is started for each visit.
 
-**Test.** `mount::like_a_disk::one_commit_can_recall_the_leases_of_many_files_that_have_pages`, which hung before.
+**Test.** `mount::like_a_disk::one_commit_can_recall_the_leases_of_many_files_that_have_pages`, which had not ended after minutes before.
 
 **Found by.** An independent test of the mount.

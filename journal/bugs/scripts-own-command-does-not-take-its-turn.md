@@ -8,6 +8,6 @@
 
 **Cost.** Such a command waits for the mount to give way.
 
-**Test.** `a_lease_holds_back_its_own_clients_commands`, of the namenode, which fails with the old rule.
+**Test.** `a_lease_holds_back_its_own_clients_commands`, of the namenode. We did not run that test without the fix, but the reproduction failed before and passes now.
 
 **Found by.** An independent test of the mount.

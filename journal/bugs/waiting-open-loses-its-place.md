@@ -8,6 +8,6 @@
 
 **Cost.** `TakeLease` and its answer have new fields in format 9. A client may name an early place, but only one who could keep the lease anyway.
 
-**Test.** `mount::like_a_disk::an_open_waits_for_a_lease_for_as_long_as_that_changes_hands`, which failed before.
+**Test.** `mount::like_a_disk::an_open_waits_for_a_lease_for_as_long_as_that_changes_hands`, which failed before, for the timeout. The order is shown by the reproduction, where none waited for more than 62 turns among 60 mounts.
 
 **Found by.** An independent test of the mount.

@@ -116,7 +116,12 @@ class Sequence:
         mapped = min(size, len(pair.local.pages or b""))
 
         def copy(it: Open) -> int:
-            return os.copy_file_range((source.mounted if it is pair.mounted else source.local).number, it.number, count, 0, offset)
+            origin = source.mounted if it is pair.mounted else source.local
+            return os.copy_file_range(origin.number, it.number, count, 0, offset)
+
+        def lock(it: Open) -> None:
+            fcntl.flock(it.number, fcntl.LOCK_EX)
+            fcntl.flock(it.number, fcntl.LOCK_UN)
 
         def store(it: Open) -> None:
             if it.pages is not None and writes and offset < mapped:
@@ -136,7 +141,7 @@ class Sequence:
             "fsync": lambda it: os.fsync(it.number),
             "fstat": lambda it: (os.fstat(it.number).st_size, os.fstat(it.number).st_nlink),
             "seek to the end": lambda it: os.lseek(it.number, 0, os.SEEK_END),
-            "flock": lambda it: [fcntl.flock(it.number, how) for how in (fcntl.LOCK_EX, fcntl.LOCK_UN)],
+            "flock": lock,
         }
         by_path: dict[str, Callable[[str], object]] = {
             "stat": lambda it: os.stat(it).st_size,

@@ -259,6 +259,9 @@ impl Tree {
         if layer.empties() {
             self.losses.forget(node.inode);
         }
+        if !layer.only_appends {
+            self.note_rewrite(node);
+        }
         // The stores of a mapping that is kept by locks come without the lease.
         for other in self.versions_of(node).iter().filter(|other| other.number != node.number) {
             other.state.lock().is_secured = false;

@@ -123,6 +123,7 @@ impl Tree {
         if empties {
             self.losses.forget(node.inode);
         }
+        self.note_rewrite(node);
         {
             let state = &mut *node.state.lock();
             state.note_committed(layer.size, txn, self.tick());

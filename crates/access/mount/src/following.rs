@@ -23,8 +23,7 @@ use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
 use crate::layer::LAYER_BYTES_MAX;
-use crate::live::Occasion;
-use crate::moving::AskingSize;
+use crate::moving::{AskingSize, Occasion};
 use crate::nodes::Node;
 use crate::processes::process_of;
 use crate::read_ahead::ReadSource;
@@ -78,7 +77,8 @@ impl State {
 
     /// A look is due if the node could follow a change, and no watch would tell us of one.
     fn look_due(&self, node: &Arc<Node>) -> Option<Look> {
-        let is_left_behind = |base: &Base| base.is_rewritten.load(Ordering::Relaxed) && !self.is_live();
+        let is_left_behind =
+            |base: &Base| base.is_rewritten.load(Ordering::Relaxed) && !self.is_live() && !self.owes_a_move;
         let base = self.base.as_ref().filter(|it| !it.is_watched() && !is_left_behind(it))?;
         let follows = (self.is_free_to_follow() && !self.is_diverged) || self.watching_writer().is_some();
         let grip = self.reader().filter(|_| follows && self.stat.links > 0 && !self.is_private)?;
@@ -196,6 +196,8 @@ impl Tree {
                 } else if state.may_follow(&newest.stat) {
                     let (tree, node, grip) = (self.clone(), node.clone(), grip.clone());
                     tokio::spawn(async move { tree.follow(&node, &grip, Some(newest)).await });
+                } else if state.owes_a_move && !state.has_writers() {
+                    tokio::spawn(self.clone().catch_up_with_own_mount(node.clone()));
                 } else if let Some(writer) = state.watching_writer()
                     && !state.is_kept_for_readers_from(&newest.stat)
                 {
@@ -226,21 +228,6 @@ impl Tree {
         None
     }
 
-    /// Readers that another client's append has parted from this node get what it has just committed. It may wait for the door.
-    pub async fn show_to_other_nodes(self: &Arc<Self>, node: &Node) {
-        for other in self.versions_of(node).iter().filter(|it| it.number != node.number && !self.is_transaction) {
-            let reader = {
-                let state = other.state.lock();
-                let is_rewritten = state.base.as_ref().is_none_or(|it| it.is_rewritten.load(Ordering::Relaxed));
-                state.reader().filter(|_| !state.has_writers() && !is_rewritten && !state.is_diverged)
-            };
-            let Some(reader) = reader else { continue };
-            let (tree, other) = (self.clone(), other.clone());
-            let following = tokio::spawn(async move { tree.follow(&other, &reader, None).await });
-            _ = tokio::time::timeout(DOOR_TIME_MAX, following).await;
-        }
-    }
-
     /// Gives a task that ends when the node has what `stat` shows to have been appended, if it is to have that.
     pub fn learn_and_follow(
         self: &Arc<Self>,
@@ -256,7 +243,7 @@ impl Tree {
     }
 
     /// `pinned` is the newest version, if that has just been pinned.
-    async fn follow(&self, node: &Arc<Node>, grip: &Grip, pinned: Option<Base>) -> Option<()> {
+    pub async fn follow(&self, node: &Arc<Node>, grip: &Grip, pinned: Option<Base>) -> Option<()> {
         let shifting = node.shifting.lock().await;
         let newest = if let Some(pinned) = pinned { pinned } else { self.pin(grip).await.ok()? };
         self.grow_to(node, newest, false).await?;

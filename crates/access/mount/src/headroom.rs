@@ -9,26 +9,17 @@ use std::time::{Duration, Instant};
 
 use pactfs_client::Client;
 use pactfs_types::coordinator::{Request, Response};
-use pactfs_types::quota::{FolderQuotaReport, Quota, QuotaReport, QuotaSubject, QuotaUsage};
+use pactfs_types::quota::{FolderQuotaReport, Quota, QuotaSubject, QuotaUsage};
 
 use crate::fault::Result;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
+use crate::tenants::Headroom;
 use crate::tree::Tree;
 
 const REPORT_AGE_MAX: Duration = Duration::from_secs(10);
 /// Writes go on through an outage.
 const ASKING_TIME_MAX: Duration = Duration::from_secs(3);
-
-/// What a tenant has been told of the quotas on bytes.
-#[derive(Default)]
-pub struct Headroom {
-    asked_at: Option<Instant>,
-    of_owners: Vec<QuotaReport>,
-    of_folders: Vec<FolderQuotaReport>,
-    /// By how much its files have grown beyond what those count.
-    grown_bytes: u64,
-}
 
 impl Headroom {
     async fn ask(client: &Client, grown_bytes: u64) -> Self {

@@ -15,7 +15,7 @@
 //! | `opening`, `from_memory`, `open_file`, `opener`, `base`, `reading`, `read_ahead`, `spill` | open files, and what they read |
 //! | `writing`, `appends`, `layer`, `parking`, `commits`, `restamping`, `written_files`, `losses`, `headroom`, `withdrawing`, `copying`, `upkeep`, `logs`, `log_copies` | what has yet to commit, and committing it |
 //! | `live`, `overwrites`, `pages`, `page_notes`, `leases`, `tenure`, `recall_polls`, `locks`, `lock_table`, `lock_users`, `retried_locks`, `fences`, `wal` | taking turns with other clients |
-//! | `door`, `following`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
+//! | `door`, `following`, `parted_readers`, `moving`, `reloading` | system calls on our own mount, and moving a node on to a newer version |
 //! | `shared_pages`, `sharing` | one copy of a large read-only file for all of a user's batch scripts |
 //! | `snapshots` | `/.snapshots`, which is read-only |
 //! | `data` | a second, read-only filesystem, which a worker serves to its tasks |
@@ -68,6 +68,7 @@ mod own_folders;
 mod page_notes;
 mod pages;
 mod parking;
+mod parted_readers;
 mod paths;
 mod pinning;
 mod processes;

@@ -29,7 +29,7 @@ use tokio::time::sleep;
 
 use crate::fault::{FuseError, Result};
 use crate::leases::Leased;
-use crate::moving::{Moved, Shedding};
+use crate::moving::{Moved, Occasion, Shedding};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;
@@ -40,26 +40,6 @@ use crate::tree::{Tree, describe};
 /// How long a read or a stat waits for the kernel's lock before it moves its node without that.
 const KERNELS_LOCK_TIME: Duration = Duration::from_millis(250);
 const LOOK_GAP: Duration = Duration::from_millis(1);
-
-/// Why a node is to be brought up to date.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Occasion {
-    /// Unless it `may_move`, an outdated node is left to its readers.
-    Open {
-        may_move: bool,
-    },
-    Read,
-    Stat,
-    Append,
-    Edit,
-    Lock,
-}
-
-impl Occasion {
-    pub fn has_kernels_lock(self) -> bool {
-        matches!(self, Self::Append | Self::Edit)
-    }
-}
 
 /// Keep it until the edit has been taken.
 #[derive(Default)]

@@ -16,7 +16,6 @@ use tokio::sync::watch;
 use crate::base::Base;
 use crate::door::{DOOR_TIME_MAX, Errand, Held};
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
 use crate::lock_table::Owner;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
@@ -33,6 +32,27 @@ const SEEK_TIME: Duration = Duration::from_millis(50);
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// SQLite locks these bytes for the whole database, however long that is.
 pub const SQLITE_LOCK_BYTES: Range<u64> = 1 << 30..(1 << 30) + 512;
+
+/// Why a node is to be brought up to date.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    /// Unless it `may_move`, an outdated node is left to its readers.
+    Open {
+        may_move: bool,
+    },
+    Read,
+    Stat,
+    Append,
+    Edit,
+    /// Or a rewrite by the same mount. Its readers come along with either.
+    Lock,
+}
+
+impl Occasion {
+    pub fn has_kernels_lock(self) -> bool {
+        matches!(self, Self::Append | Self::Edit)
+    }
+}
 
 pub enum Moved {
     Done(Option<Shedding>),

@@ -17,7 +17,7 @@ use crate::attributes::NewMode;
 use crate::base::Base;
 use crate::door::DOOR_TIME_MAX;
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
+use crate::moving::Occasion;
 use crate::names::Made;
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;

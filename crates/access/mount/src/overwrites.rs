@@ -9,7 +9,7 @@ use fuser::FileHandle;
 use pactfs_types::op::Stat;
 
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
+use crate::moving::Occasion;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::door::Errand;
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
+use crate::moving::Occasion;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::processes::uninterruptible_sleep_of;

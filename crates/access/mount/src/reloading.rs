@@ -8,9 +8,8 @@ use pactfs_types::op::Stat;
 
 use crate::door::{DOOR_TIME_MAX, Errand};
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
 use crate::lock_table::Owner;
-use crate::moving::Moved;
+use crate::moving::{Moved, Occasion};
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::opener::Opener;

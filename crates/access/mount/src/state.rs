@@ -83,6 +83,8 @@ pub struct State {
     pub pages: Pages,
     /// If its open files have [those of other mounts](crate::shared_pages) instead.
     pub shared_pages: Option<SharedPages>,
+    /// Whether another of the mount's nodes has [rewritten its version](crate::parted_readers).
+    pub owes_a_move: bool,
     /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
     pub moves: u64,
     pub moved_at: u64,
@@ -164,6 +166,7 @@ impl State {
             promised_until: Instant::now(),
             pages: Pages::default(),
             shared_pages: None,
+            owes_a_move: false,
             moves: 0,
             moved_at: 0,
             is_shedding: false,
@@ -249,6 +252,7 @@ impl State {
         (self.loss, self.doubt, self.setback, self.sealed, self.open) = Default::default();
         (self.sound_size, self.is_broken_off, self.shifting_to, self.is_being_resized) = (None, false, None, false);
         (self.moves, self.moved_at, self.changed_at) = (self.moves + 1, tick, tick);
+        self.owes_a_move = false;
         self.withdrawn.clear();
         self.lineage.clear();
     }

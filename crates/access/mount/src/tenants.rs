@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use fuser::Errno;
 use nix::unistd::{Uid, User};
 use pactfs_client::{Client, Files};
+use pactfs_types::quota::{FolderQuotaReport, QuotaReport};
 use pactfs_types::{ErrorKind, FsPath};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::fault::{FuseError, Result};
-use crate::headroom::Headroom;
 use crate::{Caching, Scope};
 
 /// An account can be removed and its number given to somebody else. Asking at every call could mean a trip to LDAP.
@@ -30,6 +30,16 @@ pub struct Tenant {
     pub shares_pieces: bool,
     /// A worker's mounts need none, since a refused write fails their script whether or not its program has heard.
     pub headroom: Option<Arc<tokio::sync::Mutex<Headroom>>>,
+}
+
+/// What a tenant has been told of [the quotas on bytes](crate::headroom).
+#[derive(Default)]
+pub struct Headroom {
+    pub asked_at: Option<Instant>,
+    pub of_owners: Vec<QuotaReport>,
+    pub of_folders: Vec<FolderQuotaReport>,
+    /// By how much its files have grown beyond what those count.
+    pub grown_bytes: u64,
 }
 
 /// A tenant's way to an open file, whatever becomes of its names and its mode: a handle, or in a transaction a held path.

@@ -15,8 +15,7 @@ use std::sync::atomic::Ordering;
 use fuser::Errno;
 
 use crate::fault::{FuseError, Result};
-use crate::live::Occasion;
-use crate::moving::SQLITE_LOCK_BYTES;
+use crate::moving::{Occasion, SQLITE_LOCK_BYTES};
 use crate::nodes::{Link, Node};
 use crate::open_file::OpenFile;
 use crate::tree::Tree;

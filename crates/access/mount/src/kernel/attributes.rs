@@ -56,6 +56,7 @@ impl KernelRequests {
         }
         // With a handle it is for a read or a seek, which may hold the file's lock.
         let mut has_true_links = false;
+        self.tree.fetch_own_mounts_writes(&node, request.thread).await;
         if handle.is_none() {
             self.tree.threads.end_path(request.thread);
             self.tree.refresh(self.caller(request), &node).await?;

@@ -535,7 +535,7 @@ async fn a_lease_holds_back_its_own_clients_commands() {
 }
 
 #[tokio::test]
-async fn a_waiter_that_asks_again_keeps_its_place() {
+async fn a_waiter_is_told_a_place_that_its_next_request_can_name() {
     let namenodes = Namenodes::start(|_| ());
     let session = || namenodes.session(Role::User, "ada");
     let (holder, first, second) = (session().await, session().await, session().await);

@@ -243,3 +243,17 @@ fn a_file_that_was_open_before_the_cluster_got_new_secrets_can_be_opened_again()
         print(os.path.getsize("here/f"))"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "5242880 True\n5242881\n");
 }
+
+#[test]
+fn a_reader_of_the_newest_version_sees_its_mounts_rewrites_though_an_older_writer_is_open() {
+    let program = r#"
+        older = os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        sh("printf theirs > there/f")
+        reader = os.open("here/f", os.O_RDONLY)
+        os.read(reader, 9), sh("printf ours > here/f")
+        print(os.pread(reader, 2, 0))
+        os.pwrite(os.open("here/f", os.O_WRONLY), b"O", 0)
+        print(os.pread(reader, 9, 0))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "b'ou'\nb'Ours'\n");
+}
