@@ -234,8 +234,8 @@ class Caller:
         if how == "lock":
             self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK)
             lock(handle.descriptor, is_flock, fcntl.F_UNLCK)
-        if handle.may_break_off and handle.has_broken_off():
-            self.counts["broken off"] += 1
+        if handle.may_be_refused:
+            self.counts["broken off"] += handle.has_broken_off()
         elif how == "map" and (size := os.fstat(handle.descriptor).st_size):
             with mmap.mmap(handle.descriptor, size, prot=mmap.PROT_READ) as mapping:
                 handle.check(mapping[:])
@@ -250,7 +250,7 @@ class Caller:
         for other in covered if not file.is_removed() else ():
             for companion in file.companions_of(other):
                 companion.may_show.add(file.content())
-            other.may_show = {file.content()}
+            other.may_show, other.has_missed_a_rewrite = {file.content()}, False
         rivals = [it for it in file.handles if it is not handle and it.writes]
         if rivals and not file.is_removed():
             file.covered_by(rival := self.dice.choice(rivals), is_flock)

@@ -71,7 +71,9 @@ class File:
         sharing = sharing if writer in sharing else [writer]
         for handle in self.handles:
             shares = handle in writer.companions
-            keeps_up = shares or (handle.mount == writer.mount and handle.follows_writers)
+            has_version = handle.follows_writers or any(map(old.startswith, handle.may_show))
+            keeps_up = shares or (handle.mount == writer.mount and has_version)
+            handle.has_missed_a_rewrite |= not shares and not (writer.appends and new.startswith(old))
             is_beside_live = any(it.is_live for it in self.companions_of(handle))
             handle.owes_a_move |= keeps_up and not handle.writes and (not writer.appends or not new.startswith(old))
             if writer.appends and writer.is_outdated:
@@ -145,6 +147,14 @@ class Handle:
     owes_a_move: bool = False
     # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
     may_break_off: bool = False
+    # Whether the file has been rewritten other than through its pages, since it was opened or last locked.
+    has_missed_a_rewrite: bool = False
+
+    @property
+    def may_be_refused(self) -> bool:
+        """A reader gets an error once a writer that shares its pages has gone on to such a rewrite."""
+        is_passed = self.has_missed_a_rewrite and not self.writes and any(it.writes for it in self.companions)
+        return is_passed or self.may_break_off
 
     @property
     def is_live(self) -> bool:

@@ -200,7 +200,8 @@ impl Tree {
                 // Such a visit would clear the new version's bytes beyond the old one's end.
                 continue;
             }
-            if occasion != Occasion::Lock && state.is_kept_for_readers_from(&newest.stat) {
+            let must_move = matches!(occasion, Occasion::Lock | Occasion::Open { .. });
+            if !must_move && state.is_kept_for_readers_from(&newest.stat) {
                 // Its readers keep their version until it is written to, and then get an error.
                 if occasion.has_kernels_lock() {
                     state.break_off();

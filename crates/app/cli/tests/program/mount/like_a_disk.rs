@@ -257,3 +257,15 @@ fn a_reader_of_the_newest_version_sees_its_mounts_rewrites_though_an_older_write
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "b'ou'\nb'Ours'\n");
 }
+
+#[test]
+fn a_new_appender_gets_the_newest_version_beside_a_reader_and_a_locker_of_an_older_one() {
+    let program = r#"
+        reader, locker = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY)
+        fcntl.flock(locker, fcntl.LOCK_EX), fcntl.flock(locker, fcntl.LOCK_UN)
+        sh("printf theirs > there/f")
+        os.write(os.open("here/f", os.O_WRONLY | os.O_APPEND), b"!")
+        print(os.path.getsize("here/f"), attempt(os.pread, reader, 9, 0) in (b"0", "ESTALE"))"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "7 True\n");
+}
