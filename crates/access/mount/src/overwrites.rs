@@ -23,7 +23,7 @@ impl State {
     pub fn note_what_files_miss(&mut self, newest: &Stat, occasion: Occasion) {
         let old_end = Some(self.stat.size).filter(|&end| end < newest.size);
         let is_rewritten = !self.is_continued_by(newest);
-        let had_old_pages = self.pages.are_cached && is_rewritten;
+        let had_old_pages = self.pages.are_read && is_rewritten;
         for reader in self.files.iter_mut().filter(|it| !it.access.write && !it.takes_locks) {
             reader.is_misled |= is_rewritten && occasion != Occasion::Lock;
         }
