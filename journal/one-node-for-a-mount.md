@@ -38,6 +38,7 @@ Each descriptor therefore keeps what it has missed (`overwrites.rs`).
 
 Moving unasked showed a fault that we had not foreseen. When the kernel takes a size, it clears the last page beyond that, and waits for the page's lock to do so. A `READ` that held the page moved the node on again, and its bytes were then cleared, for good.
 That is our reading of one failure of the comparison. No move now begins while such a visit is under way, unless for a write.
+A later run had a writer read its own write back wrongly, which we take for the same clearing. The size waited only 50 ms for the kernel's lock, so a write could come between. It now waits 2 s, unless a seek has that lock.
 
 ## Appends in a transaction
 

@@ -177,6 +177,9 @@ class Sequence:
             self.by_descriptor("flock", pair, lambda it: fcntl.flock(it.number, fcntl.LOCK_EX))
         offset = dice.randint(0, os.fstat(pair.local.number).st_size)
         self.by_descriptor("fstat", pair, lambda it: os.fstat(it.number).st_size)
+        # One that has had old pages beside a lock must read before it writes.
+        if pair in kept:
+            self.await_disks_bytes(pair)
         self.by_descriptor(f"write {len(data)} at {offset}", pair, lambda it: os.pwrite(it.number, data, offset))
         self.by_descriptor("fsync", pair, lambda it: os.fsync(it.number))
         for _ in range(2):

@@ -124,7 +124,7 @@ impl Node {
     /// `asker` is a thread that may be in such a seek.
     pub async fn size_when_grown(&self, shedding_time: Duration, asker: Option<u32>) -> u64 {
         let began = Instant::now();
-        if self.state.lock().is_shedding {
+        if !self.reloading.is_closed() {
             let _asking = asker.map(|thread| AskingSize::begin(self, thread));
             _ = tokio::time::timeout(shedding_time, self.reloading.closed()).await;
         }

@@ -277,14 +277,17 @@ impl Tree {
     /// An append that has chosen its offset, and then finds the size larger, is copied over bytes that readers can see.
     /// So beside those two only a seek ends the wait for the kernel's lock, and no clock does.
     async fn hold_unless_a_seek_does(&self, node: &Node) -> Option<Held> {
+        let began = Instant::now();
         let may_do_without = async {
             loop {
                 tokio::time::sleep(SEEK_TIME).await;
-                let askers = Some(node.state.lock())
-                    .filter(|state| state.reader().is_some() && state.files.iter().any(|it| it.appends))
-                    .map(|state| state.size_askers.clone());
-                let Some(askers) = askers else { return };
-                if inspect(move || askers.into_iter().any(may_be_seeking)).await == Some(true) {
+                let (askers, shows_appends) = {
+                    let state = node.state.lock();
+                    (state.size_askers.clone(), state.reader().is_some() && state.files.iter().any(|it| it.appends))
+                };
+                // A write may be waiting for a page whose `READ` waits for the size.
+                let is_overdue = !shows_appends && began.elapsed() > 2 * DOOR_TIME_MAX;
+                if is_overdue || inspect(move || askers.into_iter().any(may_be_seeking)).await == Some(true) {
                     return;
                 }
             }
