@@ -128,7 +128,8 @@ impl Tree {
         self.await_admission(node, range, is_direct).await?;
         let awaits_size = || {
             let state = node.state.lock();
-            state.is_shedding && state.pages.fresh.is_none() && state.is_live()
+            let has_grown = state.told_size.is_some() || state.old_end.is_some_and(|end| end < state.stat.size);
+            state.is_shedding && has_grown && state.pages.fresh.is_none() && state.is_live()
         };
         let began = Instant::now();
         while awaits_size() && began.elapsed() < self.timeout / 4 {
