@@ -1,4 +1,4 @@
-# A cache's aborted transaction keeps changes that went through a wrapper
+# A cache's aborted transaction keeps changes that went through a wrapper (open)
 
 **Showed.** Over another cache or a wrapper, `rm`, `mv`, `put`, `touch` and `write_bytes` in a cache's transaction took effect at once, and outlived its abort. They should raise `Invalid`.
 

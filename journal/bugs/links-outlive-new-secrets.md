@@ -1,4 +1,4 @@
-# Links that new secrets had ended were listed with URLs that worked
+# Links that new secrets have ended are listed with URLs that work (open)
 
 **Showed.** After `node rewrite --new-secrets` the old URL was refused, but `share list` gave a new one.
 

@@ -1,4 +1,4 @@
-# A lost worker's script keeps the zeros of a lost write
+# A lost worker's script keeps the zeros of a lost write (open)
 
 **Showed.** An ordinary script whose disk had lost a write saved a checkpoint. Its worker was killed and started again. The next run copied the checkpoint, half of it zeros, and the job was `COMPLETED`.
 
@@ -8,5 +8,7 @@ The same test showed it for a script that calls `scontrol requeue` from its trap
 **Fix.** [A probe](../asking-without-flushing.md) makes asking so cheap that an ordinary script asks before each of its commits. After a loss nothing more commits, and the script is killed and `FAILED`. So there are no zeros for a later run to find. A client library with a key of its own does not commit through the worker, and is stopped only at the next commit that does.
 
 **Test.** `a_script_commits_nothing_after_its_disk_has_lost_a_write`.
+
+**Still open.** Through a client with a key of its own the zeros still commit, and the next run takes them for finished work. [A script](../../bugs/open/lost-workers-script-keeps-zeros) shows it.
 
 **Found by.** An independent test of the fixes to scratch disks.

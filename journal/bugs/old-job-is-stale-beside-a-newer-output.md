@@ -1,4 +1,4 @@
-# A job from before format 5 is stale once another has published beside it
+# A job from before format 5 is stale once another has published beside it (open)
 
 **Showed.** Two jobs of format 4 published in `/out`, which the first one's publication had made. After an upgrade was finalized the first was stale. 0.6.0 calls it up to date.
 
@@ -10,5 +10,7 @@ That fix made `/out` beforehand in `a_first_site_path_outdates_only_the_jobs_tha
 **Ended in 0.8.0.** [A job is now judged by versions](../up-to-date-by-version.md). This is not mended: the promise is narrower, and every older record of reads gets "cannot tell".
 
 **Test.** `a_record_of_reads_from_an_older_format_proves_nothing_but_still_lets_its_job_resume`.
+
+**Still open.** A narrower promise is no fix: nobody else has changed anything, and the job must be run again. [A script](../../bugs/open/old-job-is-stale-beside-a-newer-output) shows it.
 
 **Found by.** An independent test of the fixes to jobs and batch scripts.

@@ -1,4 +1,4 @@
-# A Snakemake rule cannot remove a file that its submitter may not read (open)
+# A Snakemake rule cannot remove a file that its submitter may not read
 
 **Showed.** A rule's `rm -rf` of a folder fails its job if the submitter may remove a file there but not read it. Nothing changes. In 0.4.0 the job succeeded, and left that file in silence.
 

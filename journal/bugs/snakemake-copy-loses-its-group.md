@@ -1,4 +1,4 @@
-# In a Snakemake rule, `cp -p` does not keep the group (open)
+# In a Snakemake rule, `cp -p` does not keep the group
 
 **Showed.** A copy of a file of mode 640 has that mode, but the submitter's usual group, whose members can then read it.
 

@@ -1,4 +1,4 @@
-# In a Snakemake rule, a copy of another's file can stay theirs (open)
+# In a Snakemake rule, a copy of another's file can stay theirs
 
 **Showed.** After `cp -a theirs mine; rm theirs`, the copy still belongs to the old owner. And `ln theirs out || cp theirs out`, followed by an append to `out`, fails the job, which then changes nothing.
 

@@ -1,4 +1,4 @@
-# A Snakemake rule's `cp -a` onto a hard link can leave it linked (open)
+# A Snakemake rule's `cp -a` onto a hard link can leave it linked
 
 **Showed.** After `cp a n; printf + >> n; cp -a n a`, the other names of `a` have the addition. On a disk `cp -a` unlinks a target that has other names.
 

@@ -1,4 +1,4 @@
-# A Snakemake rule's copy onto a hard link overwrites a backup (open)
+# A Snakemake rule's copy onto a hard link overwrites a backup
 
 **Showed.** With `a` and `c` both hard-linked, `cp -a a c; rm a; mv c n; echo new > n` overwrites the other name of `a`. `cp -a` of a new file onto a hard link overwrites its other names too.
 

@@ -1,4 +1,4 @@
-# A Snakemake rule's `mv` of a folder splits its hard links (open)
+# A Snakemake rule's `mv` of a folder splits its hard links
 
 **Showed.** Each hard-linked file in the folder became a separate file of the submitter's.
 

@@ -1,4 +1,4 @@
-# In a Snakemake rule, a file's other hard link shows its old size and mode (open)
+# In a Snakemake rule, a file's other hard link shows its old size and mode
 
 **Showed.** After `printf + >> a`, `stat` of another name of that file gives the old size until the job commits. So it is with times and modes, and `chmod 755 a; cp a2 n` stores `n` with the old mode.
 

@@ -1,4 +1,4 @@
-# A Snakemake rule's `mv` onto a file can split hard links (open)
+# A Snakemake rule's `mv` onto a file can split hard links
 
 **Showed.** `mv staged mine` parted `staged` from its other name. `shutil.copy2` onto a hard-linked file does not reach that file's other name.
 

@@ -1,4 +1,4 @@
-# In a Snakemake rule, every file seems to have one link (open)
+# In a Snakemake rule, every file seems to have one link
 
 **Showed.** `stat -c %h` of a file with two names prints 1, against I3. So `find -links`, `du` and `tar` take its names for separate files.
 

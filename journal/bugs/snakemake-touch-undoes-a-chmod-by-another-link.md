@@ -1,4 +1,4 @@
-# A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link (open)
+# A Snakemake rule's `touch` or `chmod` undoes its `chmod` by another hard link
 
 **Showed.** After `chmod 600 a; touch a2` the file can keep its old mode. After `chmod 600 a; chmod 644 a2` it has the first.
 

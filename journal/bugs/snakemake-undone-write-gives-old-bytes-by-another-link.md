@@ -1,4 +1,4 @@
-# A Snakemake rule that writes a file and puts it back reads old bytes by another link (open)
+# A Snakemake rule that writes a file and puts it back reads old bytes by another link
 
 **Showed.** A rule saves a file, overwrites it, runs a tool that reads its other hard link, and puts it back. The output is made from the old bytes, and commits.
 

@@ -1,4 +1,4 @@
-# A Snakemake rule's write by a hard link that it then removes is lost (open)
+# A Snakemake rule's write by a hard link that it then removes is lost
 
 **Showed.** `a` and `b` are one file. A rule appends to `a` and removes it, and `b` never gets the append. Within the rule, `b` also reads as before.
 

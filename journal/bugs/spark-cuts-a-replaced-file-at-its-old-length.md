@@ -11,7 +11,7 @@ But an independent test showed that Spark plans cached queries anew just after a
 
 **Ended in 0.8.0.** [Each task compares](../spark-without-the-catalog.md) the files that it has read with their listing.
 
-Sources that are taken off `useV1SourceList` were left out until 0.9.0. Their scan now gives a reader that compares too. Streams and Hive's own formats, which list their files for each batch or query, are still not checked.
+Sources that are taken off `useV1SourceList` were left out until 0.9.0. Their scan now gives a reader that compares too. [RDDs and Hive's own formats](spark-rdd-cuts-a-replaced-file.md) are still not checked.
 
 **Test.** `test_a_query_fails_if_a_file_has_been_replaced_since_it_was_listed`, and `test_a_source_of_the_second_kind_fails_on_a_file_that_has_been_replaced`, which failed before.
 

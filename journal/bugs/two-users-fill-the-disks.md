@@ -7,6 +7,6 @@
 **Fix.** None has been built. Stopping the writer was tried, and let one user's snapshots stop another's writes for a week. Charging the bytes to the pin's owner stops nothing unless that user is refused new pins.
 Every transaction is a pin. So a user with one long transaction would be shut out of the cluster whenever somebody else removed much data. Refusing only their snapshots leaves the same loop with transactions.
 
-**Test.** None.
+**Test.** [A script](../../bugs/open/two-users-fill-the-disks), in which two users with 16 MiB each fill disks of 200 MiB.
 
 **Found by.** Independent reviews.

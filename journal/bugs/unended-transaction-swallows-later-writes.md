@@ -1,4 +1,4 @@
-# An fsspec transaction that is never ended swallows later writes
+# An fsspec transaction that is never ended swallows later writes (open)
 
 **Showed.** A function calls `start_transaction`, catches an exception that skips `end_transaction`, and goes on. Its later writes never commit, and only a warning at exit tells.
 

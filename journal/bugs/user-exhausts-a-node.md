@@ -1,4 +1,4 @@
-# One user can exhaust a small node's memory
+# Users can exhaust a small node's memory for connections (open)
 
 **Showed.** One user can make a node use [2.5 GiB for each port](one-user-fills-a-nodes-memory.md).
 Filling [the datanodes through snapshots](snapshots-fill-the-disks-past-a-quota.md), and stopping others by [filling the namenodes](one-user-fills-the-namenodes-for-all.md), are fixed. Two users together can still do the first, if one takes snapshots of what the other overwrites.
@@ -13,5 +13,7 @@ At first a resource limit counted whole. The test failed once the pool of buffer
 The snapshots have [a record of their own](two-users-fill-the-disks.md).
 
 **Test.** `unfinished_frames_of_many_users_do_not_stop_a_node_with_little_memory`.
+
+**Still open.** With the least budget, about 14 full shares leave no room for a new connection. One user cannot do that, but a few together can. It has no test. It takes forged clients.
 
 **Found by.** Independent reviews.
