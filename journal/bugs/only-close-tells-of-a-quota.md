@@ -1,4 +1,4 @@
-# Only `close` told of a quota
+# Only `close` tells of a quota that others have just used up (open)
 
 **Showed.** `python3 x.py > out` exited 0 with an empty file.
 
@@ -9,5 +9,7 @@
 **Cost.** Two requests every 10 s while files grow, for which one write waits, in an outage for 3 s. An append that is committed so may be parted in two.
 
 **Test.** `mount::like_a_disk::the_write_that_passes_a_quota_fails`, which failed before.
+
+**Still open.** Within those 10 s Python still exits 0, and its output is lost. [A script](../../bugs/open/only-close-tells-of-a-quota) shows it.
 
 **Found by.** An independent test of the mount.

@@ -1,4 +1,4 @@
-# An open file mixes two versions (mended in part)
+# An open file mixes two versions (open)
 
 **Showed.** A program read half of a file, another client replaced its bytes in one commit, and the program read the new half with no error. Its descriptor was writable, or shared its pages with one that was.
 

@@ -6,4 +6,6 @@
 
 **Why it is open.** The request looks like any other lookup. To answer it with success, or with one of the two errors that the kernel excuses, would tell the refused account that the name exists. Nothing was built, since the kernel that we had, 7.3, does not show the bug.
 
+**Test.** None. It takes that older kernel.
+
 **Found by.** An independent test of the mount.

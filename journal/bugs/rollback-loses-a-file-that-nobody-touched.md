@@ -1,4 +1,4 @@
-# A rollback loses a file that nobody touched
+# A rollback loses a file that nobody touched (open)
 
 **Open.** `bugs/open/rollback-loses-a-file-that-nobody-touched` shows it.
 

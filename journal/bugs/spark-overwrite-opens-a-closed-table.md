@@ -1,4 +1,4 @@
-# An overwrite opened a closed table (open for the partitions within one)
+# An overwrite of a table opens a closed partition (open)
 
 **Showed.** After an overwrite, a table or partition of mode 750 had 755, and had lost its ACL. Spark does the same on a local disk.
 

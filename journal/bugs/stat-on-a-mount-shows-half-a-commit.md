@@ -1,4 +1,4 @@
-# A `stat` showed one commit's mode with another's size
+# A `stat` shows one commit's mode with another's size (open)
 
 **Showed.** It did so beside about one `pactfs put` in five.
 
@@ -9,5 +9,7 @@
 **Cost.** None.
 
 **Test.** `mount::like_a_disk::a_stat_by_path_shows_one_commit`, which failed before.
+
+**Still open.** It does so beside a program that has the file open. [A script](../../bugs/open/stat-on-a-mount-shows-half-a-commit) shows it.
 
 **Found by.** An independent test of the mount.
