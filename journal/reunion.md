@@ -117,7 +117,7 @@ An independent checker ran these once each, on a `quick` build and a wheel of `b
 | `jobs`, `pipelines`, `reclaim`, `tools`, `transactions` | passed |
 | `storm` | passed; 6,000 commits across a failover took 1.44 s |
 | the 29 reproductions of bugs in the merge, inputs, jobs, the cluster and the mount | all are gone |
-| `mount-triggers`, 20 races of 4 s on two mounts | 18 were right. The others are [known](../docs/known-issues.md): `O_DIRECT` into a mapping beside a truncation lost 1,015 pages of 36,864, and a position after an append was wrong. |
+| `mount-triggers`, 20 races of 4 s on two mounts | 18 were right. The others are [known](../README.md#open-bugs): `O_DIRECT` into a mapping beside a truncation lost 1,015 pages of 36,864, and a position after an append was wrong. |
 | the 162 earlier reproductions | 153 exit 0, and the other nine follow |
 
 Six assert behaviour that has been withdrawn.

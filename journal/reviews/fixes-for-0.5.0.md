@@ -1,7 +1,7 @@
 # Independent tests of 0.4.0, and of its first fixes
 
 Three independent tests of `caa620de` found 35 bugs that no list had: 5 in the core, 17 in the clients and 13 in the operator's tools. Each area's fixes then had a test of their own,
-and so did most mends of what those found. [The bugs](../bugs/README.md) has each find. What is open is in [the README](../../docs/known-issues.md).
+and so did most mends of what those found. [The bugs](../bugs/README.md) has each find. What is open is in [the README](../../README.md#open-bugs).
 
 | fixes | finds, and how many the fixes had caused, in each round |
 |---|---|

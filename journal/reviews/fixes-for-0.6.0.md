@@ -2,7 +2,7 @@
 
 Three independent tests of `0435bf22` found 40 bugs: 9 in jobs and scripts, 21 in the clients and 10 in the operator's tools.
 About 525 faults under a checker of their own lost no confirmed commit. Each area's fixes then had a test of their own.
-[The bugs](../bugs/README.md) has the finds. What is open is in [the README](../../docs/known-issues.md).
+[The bugs](../bugs/README.md) has the finds. What is open is in [the README](../../README.md#open-bugs).
 
 | fixes | finds, and how many the fixes had caused, in each round |
 |---|---|

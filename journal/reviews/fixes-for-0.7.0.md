@@ -2,7 +2,7 @@
 
 Three independent tests of `2005ecfe` found 34 bugs: 9 in the core, 12 in the operator's tools, and 13 in jobs, scripts and clients.
 Under checkers of their own, 57 minutes of faults on the core and about 640 faults under 2,000 jobs lost no confirmed commit and published no wrong byte.
-Each area's fixes then had a test of their own, and so did the first mends of those. [The bugs](../bugs/README.md) has the finds. What is open is in [the README](../../docs/known-issues.md).
+Each area's fixes then had a test of their own, and so did the first mends of those. [The bugs](../bugs/README.md) has the finds. What is open is in [the README](../../README.md#open-bugs).
 
 | fixes | finds, and about how many the fixes had caused, in each round |
 |---|---|

@@ -32,7 +32,7 @@ In the first run of that last trial one mount was found unmounted a second after
 
 ## NFS
 
-This machine's kernel has neither an NFS client nor a server, so the eleven bugs that [NFS is thought to share](../../docs/known-issues.md#what-nfs-or-a-local-disk-also-gets-wrong) have still not been tried there.
+This machine's kernel has neither an NFS client nor a server, so the eleven bugs that [NFS is thought to share](../../README.md#open-bugs) have still not been tried there.
 
 ## Not reached
 

@@ -19,7 +19,7 @@ Half an hour of each recorder then held on `654ad15`. Fixes to the mount, to fss
 Of the 111, 25 are broken and 86 held, some only in part. Of the 11 that were added, 1 is broken. "Held" means only that the checks in brackets saw no breach, as far as the list's fourth column says that they reach.
 Independent testers were finding new bugs to the end, most of them against promises that held under random faults, so expect more.
 Where `outside` is not among the checks, `faults/outside` has no verdict of that name. `probe` is a scripted check in that folder. Eight reproductions no longer tell as they were written, so copies that were brought up to date stand in.
-BROKEN names the README's [known issues](../../docs/known-issues.md). Each showed in its test on `654ad15` or `7bbd6ca`, but for three rare races. Two that were found last, `dotdot-after-link-loses-replaced-file` and `compressed-cache-keeps-aborted-write`, were added afterwards, and not by that review.
+BROKEN names the README's [known issues](../../README.md#open-bugs). Each showed in its test on `654ad15` or `7bbd6ca`, but for three rare races. Two that were found last, `dotdot-after-link-loses-replaced-file` and `compressed-cache-keeps-aborted-write`, were added afterwards, and not by that review.
 Of these promises only M6 was broken under random faults, on `06686bb`, `61f773d` and `abba8b6`.
 
 ## The promises that were broken
