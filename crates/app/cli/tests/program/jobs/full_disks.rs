@@ -20,13 +20,14 @@ pub fn worker_on(rig: &Rig, mounting: &str) -> Option<Killed> {
 pub struct RigWithRoom(pub Rig);
 
 impl RigWithRoom {
-    pub fn new(memory_bytes: u64) -> Option<Self> {
+    pub fn new(slots: u32, memory_bytes: u64) -> Option<Self> {
         // SAFETY: it changes only which mounts this thread sees.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
             crate::support::skip("mounting a disk for runs needs root");
             return None;
         }
-        let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(memory_bytes), ..Rig::settings(1, 1) });
+        let rig =
+            Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(memory_bytes), ..Rig::settings(1, slots) });
         rig.sh("mount --make-rprivate /");
         crate::support::eventually("the worker had started", || {
             rig.try_sh("ls cluster/worker1/tasks/runs").code == Some(0)

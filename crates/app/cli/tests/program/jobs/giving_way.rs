@@ -3,7 +3,7 @@
 use pactfs_client::{Client, Options};
 use pactfs_job_api::AttemptOutcome;
 
-use super::full_disks::worker_on;
+use super::full_disks::{RigWithRoom, worker_on};
 use super::restarts::{await_executors, restart};
 use super::rig::{FAILPOINT, Rig};
 use crate::support::{Cluster, eventually};
@@ -38,24 +38,24 @@ fn maps_output_leaves_the_scratch_disk_when_a_task_finds_that_full() {
 
 #[test]
 fn an_executor_from_before_a_restart_keeps_no_runs_of_a_job_that_has_ended() {
-    let shape = Rig::settings(1, 2);
-    let rig = Rig::with(pactfs_cluster::ClusterShape { memory_bytes: Some(256 << 20), ..shape });
+    let Some(own_disk) = RigWithRoom::new(2, 256 << 20) else { return };
+    let RigWithRoom(rig) = &own_disk;
     ["long", "reducing"].into_iter().for_each(|failpoint| rig.arm(failpoint));
     rig.put("/in", "x\n");
     let stages = format!("duplicates = false\nmap.command = '{FAILPOINT}; failpoint long'");
     rig.sh(&format!("pactfs job submit {}", rig.spec("long", "/in", &stages)));
     rig.reach("long");
-    submit_sort(&rig, "failpoint reducing");
+    submit_sort(rig, "failpoint reducing");
     rig.reach("reducing");
     let has_runs = || !rig.sh("find cluster/worker1/tasks*/runs -type f").is_empty();
     assert!(has_runs());
 
-    restart(&rig, "TERM");
+    restart(rig, "TERM");
     rig.release("reducing");
     rig.sh("pactfs job wait sort");
     assert_eq!(rig.output("sort"), "160000\n");
     eventually("the runs were removed", || !has_runs());
-    await_executors(&rig, 2);
+    await_executors(rig, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -214,7 +214,7 @@ fn a_worker_with_much_memory_keeps_a_large_run_there() {
 #[test]
 fn runs_that_rot_on_a_workers_disk_are_recomputed() {
     // Such a worker has 32 MiB for runs.
-    let Some(own_disk) = RigWithRoom::new(256 << 20) else { return };
+    let Some(own_disk) = RigWithRoom::new(1, 256 << 20) else { return };
     let RigWithRoom(rig) = &own_disk;
     (0..2).for_each(|map| rig.put(&format!("/in/{map}"), "x\n"));
     // The first run is too large for the worker's memory, and the second map damages it.

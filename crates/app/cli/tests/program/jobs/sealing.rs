@@ -101,7 +101,7 @@ fn a_wide_shuffle_through_relays_survives_the_loss_of_a_worker_and_of_the_schedu
 
 #[test]
 fn a_run_that_is_far_larger_than_its_workers_memory_stays_on_that_worker() {
-    let Some(own_disk) = RigWithRoom::new(64 << 20) else { return };
+    let Some(own_disk) = RigWithRoom::new(1, 64 << 20) else { return };
     let RigWithRoom(rig) = &own_disk;
     rig.put("/in", "x\n");
     let stages = format!(
