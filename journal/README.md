@@ -294,3 +294,11 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [queues](queues.md) | How do priorities, preemption and GPUs fit the scheduler, and what do they cost it? |
 | [finishing-a-failed-night](finishing-a-failed-night.md) | Where do whole logs go, how are failed maps skipped, and what leads from a file to its task? |
 | [gateway](gateway.md) | How does a gateway act for users with no rights of its own, and how do objects fit files? |
+| [refused-work](refused-work.md) | What was taken up of the work that followed 0.8.0, and why had it failed? |
+| [gateway-rules](gateway-rules.md) | How does the gateway do what a request says, write only its key, and list all or fail? |
+| [one-node-for-a-mount](one-node-for-a-mount.md) | How does a mount stay a local disk until another client changes a file? |
+| [waits](waits.md) | What may a commit hold while it waits, and how does upkeep do without a silent peer? |
+| [closed-copies](closed-copies.md) | How is a copy kept from being more open than its original? |
+| [undone-commits](undone-commits.md) | What stops a client whose commits a restore has undone? |
+| [one-srun](one-srun.md) | How does a step from a login node become one of a script's, and who gives its exit code? |
+| [caps](caps.md) | How does wide work get its turn at a queue's cap? |
