@@ -153,12 +153,14 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [chmod-takes-a-sign](chmod-takes-a-sign.md) | `chmod +111` set mode 0111 |
 | [chown-and-setfacl-miss-a-tree-with-a-long-path](chown-and-setfacl-miss-a-tree-with-a-long-path.md) | `chown -R` and `setfacl -R` failed on a tree with a long path |
 | [clearing-kept-files-stops-jobs](clearing-kept-files-stops-jobs.md) | An administrator who cleared out what failed jobs had kept stopped other jobs |
+| [client-cannot-follow-an-earlier-reign](client-cannot-follow-an-earlier-reign.md) | A client cannot follow namenodes that return with an earlier reign (open) |
 | [clock-set-back-prolongs-users-snapshots](clock-set-back-prolongs-users-snapshots.md) | A clock that is put right prolongs users' snapshots (open) |
 | [clone-leaves-short-blocks-unjoined](clone-leaves-short-blocks-unjoined.md) | Short blocks that a clone shared are not joined once it has gone (open) |
 | [close-beneath-an-open-writer-saves-half](close-beneath-an-open-writer-saves-half.md) | A `close` beneath an open writer saves half a file (open) |
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
 | [closed-new-folder-bars-resume](closed-new-folder-bars-resume.md) | A job that had given a new folder mode 600 could not be resumed |
+| [closed-reader-was-shown-an-append-that-lands-elsewhere](closed-reader-was-shown-an-append-that-lands-elsewhere.md) | A reader was shown an append that then lands elsewhere (open) |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-start-skips-a-dying-node](cluster-start-skips-a-dying-node.md) | `cluster start` straight after `kill -9` started nothing |
@@ -908,7 +910,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restarted-namenode-fetches-needless-checkpoint](restarted-namenode-fetches-needless-checkpoint.md) | A namenode that was away only briefly could need a whole checkpoint |
 | [restarted-worker-keeps-ended-jobs-runs](restarted-worker-keeps-ended-jobs-runs.md) | A restarted worker kept an ended job's runs |
 | [restore-does-not-name-a-broken-snapshot](restore-does-not-name-a-broken-snapshot.md) | A second restore kept a broken snapshot, and did not name it |
-| [restore-misses-a-snapshot-whose-lost-block-patches-hide](restore-misses-a-snapshot-whose-lost-block-patches-hide.md) | A restore does not name a snapshot whose lost block patches hide (open) |
+| [restore-misses-a-snapshot-whose-lost-block-patches-hide](restore-misses-a-snapshot-whose-lost-block-patches-hide.md) | A restore did not name a snapshot whose lost block patches hide |
 | [restore-misses-snapshot-of-a-removed-tree](restore-misses-snapshot-of-a-removed-tree.md) | A restore's search for losses missed a snapshot of a removed tree |
 | [restore-revives-revoked-keys](restore-revives-revoked-keys.md) | A restore of the metadata revived revoked keys |
 | [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
@@ -976,8 +978,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
 | [routed-answers-fill-a-relay](routed-answers-fill-a-relay.md) | One connection could fill a relay's memory with routed answers |
-| [rule-commits-stale-reads](rule-commits-stale-reads.md) | A rule's output of a corrected input passed for up to date |
+| [rule-commits-stale-reads](rule-commits-stale-reads.md) | A rule's output of a corrected input passes for up to date (open) |
 | [rule-loses-a-files-copies](rule-loses-a-files-copies.md) | A file that a Snakemake rule edits with `sed -i` loses its copies (open) |
+| [rules-that-end-together-fail-over-the-same-bytes](rules-that-end-together-fail-over-the-same-bytes.md) | Snakemake rules that end together fail over the same bytes (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-hangs-if-its-parent-blocks-sigchld](run-hangs-if-its-parent-blocks-sigchld.md) | `pactfs run` hangs if its parent blocks `SIGCHLD` |
 | [run-hangs-if-its-parent-ignores-sigchld](run-hangs-if-its-parent-ignores-sigchld.md) | `pactfs run` can hang if its parent ignores `SIGCHLD` |
@@ -1018,6 +1021,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [s3-sync-deletes-the-bytes-of-a-key-that-it-keeps](s3-sync-deletes-the-bytes-of-a-key-that-it-keeps.md) | Deleting one S3 key deletes another that is a symbolic link to it (open) |
 | [s3-sync-misses-a-file-that-was-rolled-back](s3-sync-misses-a-file-that-was-rolled-back.md) | A sync missed a file that had been rolled back |
 | [s3-sync-misses-what-a-long-transaction-commits](s3-sync-misses-what-a-long-transaction-commits.md) | An S3 mirror misses what a long transaction commits (open) |
+| [s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts](s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts.md) | An upload over a link in a sticky folder is refused after all its parts (open) |
 | [saved-append-was-torn](saved-append-was-torn.md) | A saved file had a torn append (open) |
 | [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
 | [scattered-commit-and-mount-wait-for-each-other](scattered-commit-and-mount-wait-for-each-other.md) | A large commit and a mount waited for each other for good |
@@ -1031,6 +1035,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [schedulers-clock-forgets-ended-jobs](schedulers-clock-forgets-ended-jobs.md) | A scheduler's wrong clock forgets jobs that have ended (open) |
 | [schedulers-depose-each-other-over-a-million-maps](schedulers-depose-each-other-over-a-million-maps.md) | Schedulers depose each other over a job of a million maps (open) |
 | [scratch-write-error-publishes-zeros](scratch-write-error-publishes-zeros.md) | A write that the scratch disk lost was published as zeros |
+| [script-builds-on-a-commit-that-a-restore-undid](script-builds-on-a-commit-that-a-restore-undid.md) | A shell script builds on a commit that a restore has undone (open) |
 | [script-commits-zeros-that-its-scratch-disk-lost](script-commits-zeros-that-its-scratch-disk-lost.md) | A script committed zeros that its scratch disk gave it |
 | [script-completes-though-its-command-met-an-outage](script-completes-though-its-command-met-an-outage.md) | A script completed though its command had found no namenode |
 | [script-completes-though-its-import-was-refused](script-completes-though-its-import-was-refused.md) | A script completed though its import was refused |
@@ -1170,6 +1175,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |
 | [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length |
+| [spark-drop-hides-a-table-that-it-may-not-remove](spark-drop-hides-a-table-that-it-may-not-remove.md) | Spark's `DROP TABLE` hides a table that it may not remove (open) |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-files-miss-their-partitions-default-acl](spark-files-miss-their-partitions-default-acl.md) | Spark's files missed their partition's default ACL |
@@ -1194,7 +1200,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-reader-counts-half-an-append](spark-reader-counts-half-an-append.md) | A Spark reader counted half an append |
 | [spark-reader-misses-new-partitions](spark-reader-misses-new-partitions.md) | A Spark reader can miss the partitions that a commit added |
 | [spark-reads-part-of-a-table](spark-reads-part-of-a-table.md) | Spark used its own code through a link or a bind mount |
-| [spark-refresh-leaves-a-cached-table-old](spark-refresh-leaves-a-cached-table-old.md) | `REFRESH TABLE` left a cached table old |
+| [spark-refresh-leaves-a-cached-table-old](spark-refresh-leaves-a-cached-table-old.md) | A refresh leaves a cached table old (open) |
 | [spark-relative-path-makes-a-dynamic-overwrite-static](spark-relative-path-makes-a-dynamic-overwrite-static.md) | A relative path made a dynamic `saveAsTable` remove other partitions |
 | [spark-repair-makes-a-table-unusable](spark-repair-makes-a-table-unusable.md) | `MSCK REPAIR TABLE` made a table unusable |
 | [spark-save-as-table-that-the-catalog-refuses-loses-the-table](spark-save-as-table-that-the-catalog-refuses-loses-the-table.md) | `saveAsTable` hid its commit if the catalog then refused the new table |
@@ -1221,6 +1227,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [status-says-writable-while-writes-fail](status-says-writable-while-writes-fail.md) | `status` showed nothing amiss while every `put` was refused |
 | [status-vouches-for-target-with-no-point](status-vouches-for-target-with-no-point.md) | `status` called a target with no point seconds behind |
 | [step-empties-its-jobs-log](step-empties-its-jobs-log.md) | A step emptied its job's log |
+| [step-exits-0-though-its-file-command-was-refused](step-exits-0-though-its-file-command-was-refused.md) | A step exits 0 though its file command was refused (open) |
 | [step-exits-0-though-its-write-was-refused](step-exits-0-though-its-write-was-refused.md) | A step exited 0 though its write was refused |
 | [step-from-a-login-node-ignores-flags](step-from-a-login-node-ignores-flags.md) | A step from a login node ignored flags |
 | [step-gets-a-groups-signal-twice](step-gets-a-groups-signal-twice.md) | A step got a group's signal twice |

@@ -1,4 +1,4 @@
-# A rule's output of a corrected input passed for up to date
+# A rule's output of a corrected input passes for up to date (open)
 
 **Showed.** An input was corrected while its rule ran. The output had the old content and a later time, so no run made it again. A local disk does the same.
 
@@ -9,5 +9,7 @@
 **Cost.** Three runs of `pactfs batch` for each job that has inputs. A rule whose input changes during three runs in a row fails.
 
 **Test.** `test_a_rule_whose_input_changed_while_it_ran_runs_again` and the test after it, which failed before.
+
+**Still open.** That is so for a file in an input folder, and for an undeclared one. [A script](../../bugs/open/rule-commits-stale-reads) shows it.
 
 **Found by.** An independent test of the Snakemake plugin.
