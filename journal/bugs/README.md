@@ -756,6 +756,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [paused-datanode-stops-folding-and-writes](paused-datanode-stops-folding-and-writes.md) | A paused datanode stopped all folding, and then writes |
 | [paused-mount-delays-others](paused-mount-delays-others.md) | A user who pauses a mount delays others' changes (open) |
 | [paused-mount-loses-open-files-bytes](paused-mount-loses-open-files-bytes.md) | A paused mount loses the bytes of open files that have gone (open) |
+| [paused-mount-that-reads-a-log-holds-up-all-its-appenders](paused-mount-that-reads-a-log-holds-up-all-its-appenders.md) | A paused mount that reads a log holds up all its appenders (open) |
 | [paused-worker-loses-its-attempts](paused-worker-loses-its-attempts.md) | A worker that was silent for 26 s lost all its attempts |
 | [pieces-of-saved-runs-fill-a-worker](pieces-of-saved-runs-fill-a-worker.md) | A reduce kept 32 KiB for each tiny piece that it had read of a saved run |
 | [pinned-trees-use-up-the-room-for-removals](pinned-trees-use-up-the-room-for-removals.md) | On full namenodes, taking one tree apart left no room to remove the next |
@@ -804,6 +805,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [read-into-write-only-mapping-fails](read-into-write-only-mapping-fails.md) | A `read` into a mapping that may only be written failed with `EFAULT` |
 | [read-of-changing-file-never-ends](read-of-changing-file-never-ends.md) | A read of a file that kept changing could go on for ever |
 | [read-only-default-acl-bars-import-and-restore](read-only-default-acl-bars-import-and-restore.md) | A read-only default ACL barred `import`, `cp --at` and `backup restore` |
+| [read-only-mapping-beside-an-idle-writer-gets-sigbus](read-only-mapping-beside-an-idle-writer-gets-sigbus.md) | A read-only mapping beside an idle writer gets `SIGBUS` (open) |
 | [read-only-mapping-misses-command](read-only-mapping-misses-command.md) | Under `run --mount`, a read-only mapping misses a command's changes |
 | [read-parquet-mixes-two-versions](read-parquet-mixes-two-versions.md) | `read_parquet` can mix two versions of a file (open) |
 | [read-parquet-skips-a-linked-partition](read-parquet-skips-a-linked-partition.md) | `read_parquet` leaves out a partition that is a link |
@@ -914,6 +916,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [restore-misses-snapshot-of-a-removed-tree](restore-misses-snapshot-of-a-removed-tree.md) | A restore's search for losses missed a snapshot of a removed tree |
 | [restore-revives-revoked-keys](restore-revives-revoked-keys.md) | A restore of the metadata revived revoked keys |
 | [restore-splits-linked-symlink](restore-splits-linked-symlink.md) | Two names of one symbolic link were restored as two links |
+| [restore-stops-a-client-that-changed-nothing](restore-stops-a-client-that-changed-nothing.md) | A restore stops a client that changed nothing (open) |
 | [restore-to-a-new-path-exits-1-after-changes](restore-to-a-new-path-exits-1-after-changes.md) | A restore to another name exited 1 after it had made folders |
 | [restore-with-final-slash-opens-private-home](restore-with-final-slash-opens-private-home.md) | A final slash made a restore open a private home |
 | [restored-backup-is-listed-with-a-later-date](restored-backup-is-listed-with-a-later-date.md) | A restored backup was listed with the date of the restore |
@@ -975,6 +978,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rollback-revives-revoked-keys](rollback-revives-revoked-keys.md) | A rollback of the namenodes revived revoked keys |
 | [rollback-that-no-datanode-heard-of](rollback-that-no-datanode-heard-of.md) | A rollback that no running datanode can tell of raises no alarm (open) |
 | [rollback-to-before-any-scheduler-reuses-ids](rollback-to-before-any-scheduler-reuses-ids.md) | A rollback to before the first scheduler reused ids |
+| [room-kept-for-tasks-fails-a-job-over-its-quota](room-kept-for-tasks-fails-a-job-over-its-quota.md) | Room that is kept for one user's tasks fails another's job on its quota (open) |
 | [rot-in-one-part-is-never-mended](rot-in-one-part-is-never-mended.md) | Two copies that were rotten within the same MiB were never mended |
 | [rounded-room-stops-shedding](rounded-room-stops-shedding.md) | A dead datanode's rounded room stops shedding (open) |
 | [routed-answers-fill-a-relay](routed-answers-fill-a-relay.md) | One connection could fill a relay's memory with routed answers |
@@ -1381,6 +1385,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [writable-descriptor-stays-stale](writable-descriptor-stays-stale.md) | A writable descriptor stayed stale after a read beside another's lock |
 | [write-at-end-overwrites-append](write-at-end-overwrites-append.md) | A write at the end of a file overwrote a confirmed append |
 | [write-at-the-end-overwrites-an-append-after-a-read](write-at-the-end-overwrites-an-append-after-a-read.md) | A write at the old end overwrote an append, after a read |
+| [write-past-a-quota-that-the-mount-has-not-seen-exits-0](write-past-a-quota-that-the-mount-has-not-seen-exits-0.md) | A write past a quota that the mount has not seen exits 0 (open) |
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-misses-own-writes-after-a-vanished-file](writer-misses-own-writes-after-a-vanished-file.md) | A writer missed its own appends after another file had vanished |

@@ -6,6 +6,6 @@
 
 **Fix.** None has been tried.
 
-**Test.** None. The drill allows it, and no script has been written.
+**Test.** None. The drill allows it. A script that restored a backup on namenodes whose clocks were a day behind did not show it.
 
 **Found by.** [The work on undone commits](../undone-commits.md).
