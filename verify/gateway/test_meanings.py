@@ -82,7 +82,8 @@ def test_what_an_operation_does_not_understand_is_refused(
 
 
 def test_what_clients_add_with_no_meaning_is_let_pass(ada: User, bucket: str) -> None:
-    usual = {"x-amz-api-version": "2006-03-01", "x-amz-te": "append-md5", "x-amz-request-payer": "requester", "x-amz-acl": "private"}
+    usual = {"x-amz-api-version": "2006-03-01", "x-amz-te": "append-md5"}
+    usual |= {"x-amz-request-payer": "requester", "x-amz-acl": "private"}
     assert ada.send("PUT", f"/{bucket}/x?x-id=PutObject", usual, b"x").status == 200
     assert ada.send("GET", f"/{bucket}/x?someRandomSeed=0.5", usual).body == b"x"
 

@@ -103,7 +103,8 @@ def test_a_copy_in_parts_is_no_more_open_than_its_source(ada: User, bucket: str,
     replacing = {"Metadata": {"a": "b"}, "MetadataDirective": "REPLACE"}
     ada.s3.copy({"Bucket": bucket, "Key": "x"}, bucket, "copy", ExtraArgs=replacing)
     assert ada.s3.head_object(Bucket=bucket, Key="copy")["ETag"].endswith('-2"')
-    assert [line for line in ada.pactfs("getfacl", f"/{bucket}/copy").decode().splitlines() if line[:1] not in "#"] == rights.split()
+    shown = ada.pactfs("getfacl", f"/{bucket}/copy").decode().splitlines()
+    assert [line for line in shown if line[:1] not in "#"] == rights.split()
 
 
 def test_an_etag_and_metadata_never_describe_other_bytes(ada: User, bucket: str) -> None:
