@@ -6,7 +6,7 @@
 
 **Fix.** `sbatch` refuses such a line, unless it is in a here-document, which may be another script.
 
-**Cost.** A script that has one within a quoted string of several lines is refused too.
+**Cost.** A script that has one within a quoted string of several lines is refused too, unless [that string has a `#!` line](directive-in-a-string-is-refused.md).
 
 **Test.** `a_script_that_could_never_start_or_would_not_be_atomic_is_refused_and_a_minute_comes_off_a_limit`, which failed before, and `a_directive_of_ours_is_never_ignored`.
 

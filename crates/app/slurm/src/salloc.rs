@@ -47,10 +47,12 @@ pub async fn run(mut flags: Flags, login: &dyn Login) -> Result<u8> {
     let session = Session::with_job(client, id, Start::default());
     let say = |text: String| (!flags.job.quiet).then(|| login.note(&text));
     let mut ending = pin!(async {
-        let failed = |error| Outcome { code: code_for(&error), note: Some(format!("error: {error:#}")) };
-        let Outcome { code, note } = session.outcome(false).await.unwrap_or_else(failed);
+        let failed =
+            |error| Outcome { code: code_for(&error), note: Some(format!("error: {error:#}")), was_cancelled: false };
+        let Outcome { code, note, was_cancelled } = session.outcome(false).await.unwrap_or_else(failed);
         note.inspect(|note| login.note(note));
-        code
+        // The command may have cancelled it, and its code must not depend on which of the two ends first.
+        if was_cancelled { 0 } else { code }
     });
     tokio::select! {
         biased;

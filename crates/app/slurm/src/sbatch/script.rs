@@ -1,5 +1,6 @@
 //! A script's text: undoing what editors on other systems do to it, and finding the flags in its first comments.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
@@ -48,11 +49,17 @@ fn head(script: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
 /// Slurm ignores its own directives in such places, but one of ours may be all that makes a script atomic.
 pub fn check_none_is_ignored(script: &[u8]) -> Result<()> {
     let obeyed = Vec::from_iter(head(script).filter(|(text, _)| text.starts_with(b"#PACTFS")).map(|(_, line)| line));
-    let mut closing: Option<&[u8]> = None;
-    for (text, line) in script.split(|&byte| byte == b'\n').zip(1..) {
+    let lines = || script.split(|&byte| byte == b'\n');
+    let closings = HashSet::<&[u8]>::from_iter(lines().map(<[u8]>::trim_ascii));
+    let (mut closing, mut is_in_inner_head) = (None, false);
+    for (text, line) in lines().zip(1..) {
         // A here-document may be another script, which this one submits.
         if let Some(word) = closing {
             closing = Some(word).filter(|&word| text.trim_ascii() != word);
+            continue;
+        }
+        // So may a string, if it has a first line of its own.
+        if is_in_inner_head && text.trim_ascii_start().first().is_none_or(|&byte| byte == b'#') {
             continue;
         }
         let flags = text.trim_ascii_start().strip_prefix(b"#PACTFS");
@@ -63,7 +70,10 @@ pub fn check_none_is_ignored(script: &[u8]) -> Result<()> {
                  or begin it with ## to switch it off"
             );
         }
-        closing = here_documents_end(text);
+        // A shift such as `1<<n` has no closing line.
+        closing = here_documents_end(text).filter(|word| closings.contains(word));
+        let is_comment = text.trim_ascii_start().starts_with(b"#") && !text.trim_ascii_start().starts_with(b"#!/");
+        is_in_inner_head = line > 1 && !is_comment && text.windows(3).any(|it| it == b"#!/");
     }
     Ok(())
 }

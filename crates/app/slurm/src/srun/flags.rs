@@ -12,6 +12,7 @@ use crate::environment::{EXPORT_VARIABLE, variable};
 use crate::flags::{one_node, positive};
 use crate::syntax::{gres, memory};
 
+pub const CORES_VARIABLE: &str = "SRUN_CPUS_PER_TASK";
 /// In Slurm these change what a step reads or prints, or where it runs.
 const REFUSED_VARIABLES: [&str; 5] =
     ["SLURM_LABELIO", "SLURM_STDINMODE", "SLURM_REMOTE_CWD", "SLURM_TASK_PROLOG", "SLURM_TASK_EPILOG"];
@@ -27,7 +28,7 @@ pub struct Flags {
     #[arg(short = 'N', long, value_name = "N", value_parser = one_node)]
     nodes: Option<u32>,
     /// How many of the job's cores it uses
-    #[arg(short, long, value_name = "N", env = "SRUN_CPUS_PER_TASK", value_parser = positive)]
+    #[arg(short, long, value_name = "N", env = CORES_VARIABLE, value_parser = positive)]
     pub cpus_per_task: Option<u32>,
     /// Wait until other such steps leave those cores free
     #[arg(long, visible_alias = "exact")]

@@ -23,8 +23,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, WaitOptions};
 
-use super::remains::Remains;
-use crate::step::{Carried, signal_set};
+use super::remains::{Remains, has_job_control};
+use crate::step::Carried;
 
 /// How long a failed step's other processes may go on, so that a `tee` can finish.
 const STRAGGLING_TIME_MAX: Duration = Duration::from_secs(1);
@@ -109,7 +109,9 @@ impl Reaper {
 
 /// Says whether the step's processes have been left to end by themselves.
 fn serve(mut command: Command, carried: Option<Carried>, mut srun: UnixStream) -> io::Result<bool> {
-    let (group, session) = (process::getpgrp(), process::getsid(None)?);
+    // Only then is the session sure to have an id. Within a namespace of processes its leader may be outside.
+    let session = carried.filter(|it| it.decides_commit).map(|_| process::getsid(None)).transpose()?;
+    let group = process::getpgrp();
     let has_pty = carried.is_some_and(|it| it.has_pty);
     SigSet::all().thread_block()?;
     if !has_pty {
@@ -132,7 +134,7 @@ fn serve(mut command: Command, carried: Option<Carried>, mut srun: UnixStream) -
         // The step's group is then orphaned, so Ctrl-Z does not stop what no shell would wake.
         process::setsid()?;
     }
-    let remains = carried.filter(|it| it.decides_commit).map(|_| Remains::of(first, session, has_pty.then_some(first)));
+    let remains = session.map(|session| Remains::of(first, session, has_pty.then_some(first)));
     let watched = Watched { first, group, carried, remains, is_running: true }.watch(&mut descendants, &mut srun);
     let is_released = matches!(watched, Ok(Order::Release));
     if !is_released {
@@ -172,7 +174,7 @@ impl Watched {
                 srun.write_all(&status.into_raw().to_ne_bytes())?;
             }
             // An interactive shell ignores TERM. It would pass a HUP on to its jobs, so it gets that once their traps have run.
-            if is_shell_to_end && descendants.all() == [self.first] && self.has_job_control() {
+            if is_shell_to_end && descendants.all() == [self.first] && has_job_control(self.first) {
                 self.signal(process::Signal::HUP);
                 is_shell_to_end = false;
             }
@@ -217,11 +219,6 @@ impl Watched {
 
     fn is_apart(&self) -> bool {
         process::getpgid(Some(self.first)) != Ok(self.group)
-    }
-
-    /// A shell that has it ignores the signal by which a terminal stops its background.
-    fn has_job_control(&self) -> bool {
-        signal_set(self.first.as_raw_pid(), "SigIgn:").unwrap_or(0) >> (Signal::SIGTTOU as u32 - 1) & 1 == 1
     }
 
     fn signal(&self, signal: process::Signal) {

@@ -7,8 +7,11 @@
 
 use std::process::ExitStatus;
 
+use nix::sys::signal::Signal;
 use pactfs_worker::{Descendants, SessionMember};
 use rustix::process::Pid;
+
+use crate::step::signal_set;
 
 /// The processes of a command's session.
 pub struct Remains {
@@ -17,6 +20,8 @@ pub struct Remains {
     /// If it has a terminal, the group in which it began. Each of a shell's jobs has another.
     first_group: Option<Pid>,
     status: Option<ExitStatus>,
+    /// Whether one of them has had job control. Otherwise a group is no job: `timeout` makes one too.
+    has_had_shell: bool,
     had_stopped_job: bool,
     has_job_failed: bool,
     living: Vec<SessionMember>,
@@ -29,6 +34,7 @@ impl Remains {
             session,
             first_group,
             status: None,
+            has_had_shell: false,
             had_stopped_job: false,
             has_job_failed: false,
             living: Vec::new(),
@@ -39,6 +45,9 @@ impl Remains {
     pub fn look(&mut self, descendants: &Descendants) -> Option<ExitStatus> {
         // A shell may reap a job that it has just ended, so we go by the last look at which the shell still ran.
         let has_stopped_job = self.first_group.is_some() && self.status.is_none() && descendants.has_stopped();
+        if self.first_group.is_some() && !self.has_had_shell {
+            self.has_had_shell = descendants.all().into_iter().any(has_job_control);
+        }
         let mut has_job_failed = false;
         loop {
             self.living = descendants.reap_session(self.command, self.session);
@@ -47,7 +56,7 @@ impl Remains {
                 break;
             }
             for SessionMember { process, group, status } in &self.living {
-                let is_job = self.first_group.is_some_and(|first| first.as_raw_pid() != *group);
+                let is_job = self.has_had_shell && self.first_group.is_some_and(|first| first.as_raw_pid() != *group);
                 match *process == self.command {
                     true => self.status = self.status.or(*status),
                     false => has_job_failed |= is_job && status.is_some_and(|status| !status.success()),
@@ -70,4 +79,9 @@ impl Remains {
     pub fn awaited(&self) -> Option<String> {
         (!self.living.is_empty()).then(|| Descendants::awaited_among(&self.living))
     }
+}
+
+/// A shell that has it ignores Ctrl-Z.
+pub fn has_job_control(process: Pid) -> bool {
+    signal_set(process.as_raw_pid(), "SigIgn:").unwrap_or(0) >> (Signal::SIGTSTP as u32 - 1) & 1 == 1
 }

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pactfs_job_api::scripts::{ScriptFilter, ScriptRef, ScriptState, ScriptStatus};
 
-use super::flags::{self, check_one_task};
+use super::flags::{self, CORES_VARIABLE, check_one_task};
 use super::step_flags::StepFlags;
-use crate::environment::{Environment, exported_to_step, is_jobs_own, starts_with};
+use crate::environment::{Environment, exported_to_step, is_jobs_own, starts_with, variable};
 use crate::login::Login;
 use crate::submission::{JobFlags, Submission, own_umask};
 use crate::terminal::Start;
@@ -42,10 +42,13 @@ impl Flags {
 }
 
 /// Runs the command as a job of its own.
-pub async fn submit(flags: Flags, login: &dyn Login) -> Result<u8> {
+pub async fn submit(mut flags: Flags, login: &dyn Login) -> Result<u8> {
     let program = Path::new(flags.command.first().context(NO_COMMAND)?);
     check_one_task(flags.job.ntasks.or(flags.job.ntasks_per_node).unwrap_or(1))?;
-    let words = ["--export=ALL", "--"].map(OsString::from).into_iter().chain(flags.command.clone());
+    // The `srun` on the worker reads that variable too, and the flag must beat it there.
+    flags.job.cpus_per_task = flags.job.cpus_per_task.or(variable(CORES_VARIABLE).filter(|&cores| cores > 0));
+    let cores = flags.job.cpus_per_task.map(|cores| format!("--cpus-per-task={cores}").into());
+    let words = cores.into_iter().chain(["--export=ALL", "--"].map(OsString::from)).chain(flags.command.clone());
     let mut start = start(&flags.step, words)?;
     start.environment.extend(std::env::var_os("TERM").filter(|_| start.has_pty).map(|term| ("TERM".into(), term)));
     let (signals, has_pty) = (Signals::catch()?, start.has_pty);
@@ -131,7 +134,7 @@ impl Caller<'_> {
             }
             session.hang_up().await
         };
-        let Outcome { code, note } = tokio::select! {
+        let Outcome { code, note, .. } = tokio::select! {
             biased;
             outcome = session.outcome(self.is_atomic) => outcome?,
             never = attending => match never {},

@@ -40,6 +40,7 @@ pub struct Outcome {
     pub code: u8,
     /// What the user must be told of that.
     pub note: Option<String>,
+    pub was_cancelled: bool,
 }
 
 /// The signals that we handle. One that our parent ignores, as `nohup` does, stays ignored.
@@ -120,7 +121,7 @@ impl Session {
             biased;
             code = step_ending, if is_step => {
                 _ = wire.exchange(false).await;
-                return Ok(Outcome { code, note: None });
+                return Ok(Outcome { code, note: None, was_cancelled: false });
             }
             closing = wire.carry() => closing.with_context(|| format!("lost touch with job {id}"))?,
         };
@@ -241,5 +242,9 @@ fn outcome_of(job: &ScriptStatus, exit: Option<u8>) -> Outcome {
         (.., signal @ 1..) => 128 + signal,
         _ => job.exit.code.max(1),
     };
-    Outcome { code, note: (!note.is_empty()).then(|| format!("job {}: {note}", job.id)) }
+    Outcome {
+        code,
+        note: (!note.is_empty()).then(|| format!("job {}: {note}", job.id)),
+        was_cancelled: job.state == ScriptState::Cancelled,
+    }
 }

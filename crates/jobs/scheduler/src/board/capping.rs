@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use pactfs_job_api::scripts::ScriptId;
 use pactfs_job_api::{Counted, Resources, Wait};
+use rustc_hash::FxHashSet;
 
 use super::Board;
 use super::bid::Bid;
@@ -22,6 +23,27 @@ impl Board {
     /// A running script has submitted another, or asked about one. A new scheduler learns of that when it next asks.
     pub fn note_driver(&mut self, id: ScriptId) {
         self.scripts.drivers.extend(self.scripts.placed.contains_key(&id).then_some(id));
+    }
+
+    /// A request that comes with a user's key does not tell who waits for its work. So while a cap is held, these count as drivers:
+    /// each interactive script, as of `salloc`, and each script of a user who has a job that only a hold keeps out.
+    pub(super) fn note_unseen_drivers(&mut self) {
+        if self.reservations.caps_held.is_empty() {
+            return;
+        }
+        let is_kept_out = |job: Claimant| {
+            let is_held_back =
+                |needs| !self.shares.is_within_cap(job, needs) && self.shares.cap_in_use(job, needs).is_none();
+            self.waiting_count(job) > 0 && self.next_needs(job).is_some_and(|(needs, _)| is_held_back(needs))
+        };
+        let kept_out = self.jobs.iter().filter(|&(&id, _)| is_kept_out(id.into()));
+        let users = FxHashSet::from_iter(kept_out.map(|(_, it)| &*it.job.user.name));
+        let may_wait = |&id: &ScriptId| {
+            let submission = self.scripts.table.submission(id);
+            submission.spec.is_interactive || users.contains(&*submission.submitter.name)
+        };
+        let found = Vec::from_iter(self.scripts.placed.keys().copied().filter(may_wait));
+        self.scripts.drivers.extend(found);
     }
 
     /// For a line whose next script would pass a cap, if all who have a place under that took it.

@@ -197,6 +197,7 @@ impl Board {
         self.save_runs_at_risk();
         self.send_push_plans();
 
+        self.note_unseen_drivers();
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());
         self.shares.note_time(self.now.instant);

@@ -68,3 +68,22 @@ fn a_time_limit_is_changed_within_the_rules_and_the_worker_keeps_the_new_one() {
     shown(&rig, &update("-2-0"));
     check_ends(&rig, &id, &["JobState=TIMEOUT"]);
 }
+
+#[test]
+fn a_wide_script_at_a_cap_keeps_out_nothing_that_an_allocation_or_a_script_waits_for() {
+    let Some(rig) = rig(4) else { return };
+    rig.sh("pactfs queue set default --cores-max 2; echo line | pactfs put - /ada/in");
+    let wide = "sbatch -Q -D / -o /dev/null -c 2 --wrap true";
+    shown(&rig, &format!("timeout 100 salloc -Q sh -c '{wide}; sbatch -QW -D / -o /dev/null --wrap true'"));
+    check_ends(&rig, "2", &["JobState=COMPLETED"]);
+
+    let spec = "name = 'copy'\ninput = ['/ada/in']\noutput = '/ada/out'\nmap.command = 'cat'";
+    std::fs::write(rig.local.join("job.toml"), spec).unwrap();
+    let commands = "until [ -e $LOCAL/go ]; do sleep 0.05; done; pactfs job run $LOCAL/job.toml";
+    std::fs::copy(rig.scratch().join("ada.toml"), rig.local.join("key.toml")).unwrap();
+    rig.sh(&format!("chmod a+r {}/*.toml", rig.local.display()));
+    let id = submit(&rig, "-o log", &format!("export PACTFS_CLUSTER=$LOCAL/key.toml; {commands}"));
+    shown(&rig, &format!("{wide}; touch {}/go", rig.local.display()));
+    check_ends(&rig, &id, &["JobState=COMPLETED"]);
+    check_ends(&rig, "5", &["JobState=COMPLETED"]);
+}

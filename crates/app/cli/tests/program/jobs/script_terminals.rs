@@ -276,3 +276,15 @@ fn a_user_who_vanishes_frees_their_cores_though_the_scheduler_changes() {
     ["1", "2"].into_iter().for_each(|id| check_ends(&rig, id, &["JobState=CANCELLED"]));
     assert!(!rig.exists("/ada/tried"));
 }
+
+#[test]
+fn what_fails_after_an_atomic_commands_exit_discards_its_work_only_if_it_is_a_shells_job() {
+    let Some(rig) = rig(1) else { return };
+    let outlast = "sh -c \"while kill -0 $$; do sleep 0.1; done; exit 1\" 2> /dev/null & exit 0";
+    let line = format!("{SRUN} --atomic --pty bash -c 'touch kept; timeout 1000 {outlast}'");
+    assert_eq!((Window::open(&rig, &line).exit_code(), rig.exists("/ada/kept")), (Some(0), true));
+
+    let mut window = Window::with_shell(&rig, &format!("{SRUN} --atomic --pty {SHELL}"));
+    window.ask(&format!("touch discarded; {outlast}"), "nothing was committed");
+    assert_eq!((window.exit_code(), rig.exists("/ada/discarded")), (Some(1), false));
+}

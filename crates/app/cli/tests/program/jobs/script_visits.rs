@@ -129,3 +129,40 @@ fn the_results_of_a_step_that_works_in_tmp_are_not_taken_for_leftovers() {
     eventually("its leftovers were removed", || !std::path::Path::new("/dev/shm").join(&name).exists());
     std::fs::remove_file(format!("/tmp/{name}")).expect("its result is still there");
 }
+
+#[test]
+fn the_flag_for_cores_beats_the_variable_which_sizes_a_job_without_it() {
+    let Some(rig) = rig(2) else { return };
+    let lines = r#"SHOW='echo $SLURM_CPUS_PER_TASK $SLURM_CPUS_ON_NODE'
+        for cores in 1 4; do SRUN_CPUS_PER_TASK=$cores $SRUN -c 2 sh -c "$SHOW"; done
+        SRUN_CPUS_PER_TASK=2 $SRUN sh -c "$SHOW"; true"#;
+    assert_eq!(as_ada(&rig, lines), "2 2\n2 2\n2 2\n");
+}
+
+#[test]
+fn an_allocation_that_its_command_has_cancelled_ends_with_that_commands_code() {
+    let Some(rig) = rig(1) else { return };
+    let lines = r#"export SLOW='trap "sleep 2" TERM; touch $LOCAL/ready; sleep 1000'
+        salloc -Q bash -c '$SRUN sh -c "$SLOW" > /dev/null & await ready; scancel $SLURM_JOB_ID'; echo $?"#;
+    assert_eq!(as_ada(&rig, lines), "0\n");
+}
+
+#[test]
+fn a_step_starts_in_a_namespace_that_lacks_its_sessions_leader() {
+    let Some(rig) = rig(1) else { return };
+    let step = "SLURM_JOB_ID=1 unshare --pid --fork --mount-proc bash -mc 'srun echo ran; true'";
+    assert_eq!(as_ada(&rig, step), "ran\n");
+}
+
+#[test]
+fn a_directive_in_another_scripts_text_is_taken_and_one_behind_a_shift_is_refused() {
+    let Some(rig) = rig(1) else { return };
+    let lines = r##"try() { printf "#!/bin/bash\n$1\n" | sbatch -Q --hold -D / 2> /dev/null; echo $?; }
+        try 'echo "#!/bin/sh\n\n#SBATCH -c 1\n#PACTFS --atomic\ntrue" | sbatch'
+        try 'sbatch <<!\n#!/bin/sh\n#PACTFS --atomic\n!'
+        try 'echo "#!/bin/sh\ntrue" > inner\n#PACTFS --atomic'
+        try 'echo "#!/bin/sh" > inner; true\ntrue\n#PACTFS --atomic'
+        try 'echo $((1<<n))\n#PACTFS --atomic'
+        try 'cat <<END-OF-TEXT\nEND-OF-TEXT\n#PACTFS --atomic'"##;
+    assert_eq!(as_ada(&rig, lines), "0\n0\n1\n1\n1\n1\n");
+}
