@@ -59,6 +59,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [atomic-shell-commits-half-of-what-its-exit-cut-short](atomic-shell-commits-half-of-what-its-exit-cut-short.md) | An atomic shell committed half of what its exit had cut short |
 | [atomic-shell-misses-a-job-stopped-at-its-end](atomic-shell-misses-a-job-stopped-at-its-end.md) | An atomic shell could commit half of a job that was stopped as it ended (open) |
 | [atomic-srun-exits-1-though-it-committed](atomic-srun-exits-1-though-it-committed.md) | An atomic `srun` exited 1 though it had committed |
+| [atomic-terminal-takes-timeout-for-a-job](atomic-terminal-takes-timeout-for-a-job.md) | An atomic command on a terminal lost its work to a `timeout` that it had ended |
 | [attributes-changed-during-a-job-are-missed](attributes-changed-during-a-job-are-missed.md) | A mode that changed while a job ran could leave it up to date |
 | [audit-is-coarser](audit-is-coarser.md) | The audit log does not tell every read apart (open) |
 | [aws-cli-takes-a-lost-upload-for-done-after-an-empty-file](aws-cli-takes-a-lost-upload-for-done-after-an-empty-file.md) | After an empty file, the AWS CLI took the next upload for done |
@@ -255,6 +256,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [diff-fails-on-a-link-that-it-cannot-follow](diff-fails-on-a-link-that-it-cannot-follow.md) | `snapshot diff` failed on a link that loops |
 | [diff-misses-count-of-links](diff-misses-count-of-links.md) | `snapshot diff` missed a change in a file's count of links |
 | [diff-of-linked-folder-shows-nothing](diff-of-linked-folder-shows-nothing.md) | `snapshot diff` of a link to a folder showed nothing |
+| [directive-in-a-string-is-refused](directive-in-a-string-is-refused.md) | `sbatch` refused a script that held another script's `#PACTFS` line |
 | [doomed-fragment-shows-a-whole-chunk](doomed-fragment-shows-a-whole-chunk.md) | A fragment that was being deleted gave more of a chunk than a ticket named |
 | [doomed-questions-stall-all-commits](doomed-questions-stall-all-commits.md) | Asking which transactions are doomed stalled everybody's commits |
 | [dotdot-after-link-loses-replaced-file](dotdot-after-link-loses-replaced-file.md) | Replacing an output destroys a file that the new one reaches by `..` after a link |
@@ -451,6 +453,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
 | [held-back-commits-spoil-the-turn](held-back-commits-spoil-the-turn.md) | Commits that a turn held back kept its holder from committing |
 | [held-back-removal-does-not-wait](held-back-removal-does-not-wait.md) | A mount did not wait for room when its removal or truncation was held back |
+| [held-cap-deadlocks-salloc-and-job-run](held-cap-deadlocks-salloc-and-job-run.md) | A held cap deadlocked with `salloc`, and with a script that ran a job |
 | [held-runs-fail-a-script](held-runs-fail-a-script.md) | Maps' output on a worker's disk fails another user's batch script (open) |
 | [held-runs-fill-scratch-and-fail-tasks](held-runs-fill-scratch-and-fail-tasks.md) | Maps' output filled the scratch disks, and tasks were blamed |
 | [hidden-files-in-a-scripts-home-are-dropped](hidden-files-in-a-scripts-home-are-dropped.md) | Hidden files in a script's home were dropped |
@@ -570,6 +573,8 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [link-by-descriptor-gives-enoent](link-by-descriptor-gives-enoent.md) | A link by descriptor fails with `ENOENT` after another mount's move or removal |
 | [link-count-counts-removed-tree](link-count-counts-removed-tree.md) | A file's count of links included its names in a tree that had been removed |
 | [link-gives-enoent-beside-unlink](link-gives-enoent-beside-unlink.md) | `link` can fail with `ENOENT` while another link of the file is being removed |
+| [link-gives-rclone-no-file-with-a-colon](link-gives-rclone-no-file-with-a-colon.md) | A link gave rclone no file with a colon in its name |
+| [link-gives-rclone-no-link-that-it-cannot-follow](link-gives-rclone-no-link-that-it-cannot-follow.md) | A link gave rclone no symbolic link into a closed folder |
 | [link-gives-rclone-only-a-thousand-files](link-gives-rclone-only-a-thousand-files.md) | rclone fetched part of a link's folder, and exited 0 |
 | [link-into-replaced-output-loses-file](link-into-replaced-output-loses-file.md) | Replacing an output destroyed a file that the new one linked to |
 | [link-through-link-loses-replaced-file](link-through-link-loses-replaced-file.md) | Replacing an output destroyed a file that the new one reached through two links |
@@ -985,6 +990,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rule-commits-stale-reads](rule-commits-stale-reads.md) | A rule's output of a corrected input passes for up to date (open) |
 | [rule-loses-a-files-copies](rule-loses-a-files-copies.md) | A file that a Snakemake rule edits with `sed -i` loses its copies (open) |
 | [rules-that-end-together-fail-over-the-same-bytes](rules-that-end-together-fail-over-the-same-bytes.md) | Snakemake rules that end together fail over the same bytes (open) |
+| [rules-that-tag-one-new-folder-alike-fail](rules-that-tag-one-new-folder-alike-fail.md) | Snakemake rules that tag one new folder alike fail (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-hangs-if-its-parent-blocks-sigchld](run-hangs-if-its-parent-blocks-sigchld.md) | `pactfs run` hangs if its parent blocks `SIGCHLD` |
 | [run-hangs-if-its-parent-ignores-sigchld](run-hangs-if-its-parent-ignores-sigchld.md) | `pactfs run` can hang if its parent ignores `SIGCHLD` |
@@ -1016,6 +1022,10 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [s3-metadata-outlives-a-write-that-keeps-the-time](s3-metadata-outlives-a-write-that-keeps-the-time.md) | An object kept the headers of its old bytes |
 | [s3-metadata-outlives-an-edit-by-rename-or-after-touch](s3-metadata-outlives-an-edit-by-rename-or-after-touch.md) | An object's stored headers outlive an edit that keeps its size and time (open) |
 | [s3-move-onto-a-link-to-the-source-loses-the-file](s3-move-onto-a-link-to-the-source-loses-the-file.md) | A move onto a link to its source destroyed the only copy |
+| [s3-new-metadata-on-a-link-opens-a-closed-file](s3-new-metadata-on-a-link-opens-a-closed-file.md) | New metadata on a link opened a closed file |
+| [s3-one-refused-key-leaves-a-deletions-folders-as-keys](s3-one-refused-key-leaves-a-deletions-folders-as-keys.md) | One refused key of a deletion left the others' folders as keys |
+| [s3-overwrite-drops-a-large-or-linked-files-attributes](s3-overwrite-drops-a-large-or-linked-files-attributes.md) | An overwrite dropped a large or linked file's extended attributes |
+| [s3-presigned-put-with-a-content-type-is-refused](s3-presigned-put-with-a-content-type-is-refused.md) | A presigned PUT with a content type was refused |
 | [s3-presigned-url-ignores-its-copy-source-and-checksum](s3-presigned-url-ignores-its-copy-source-and-checksum.md) | A presigned copy emptied its destination |
 | [s3-put-misjudges-a-folder-that-changed-during-its-upload](s3-put-misjudges-a-folder-that-changed-during-its-upload.md) | A PUT marked the wrong folders as its own |
 | [s3-put-to-a-linked-key-overwrites-another-object](s3-put-to-a-linked-key-overwrites-another-object.md) | A PUT to one key overwrote another that was linked to it |
@@ -1025,7 +1035,9 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [s3-sync-deletes-the-bytes-of-a-key-that-it-keeps](s3-sync-deletes-the-bytes-of-a-key-that-it-keeps.md) | Deleting one S3 key deletes another that is a symbolic link to it (open) |
 | [s3-sync-misses-a-file-that-was-rolled-back](s3-sync-misses-a-file-that-was-rolled-back.md) | A sync missed a file that had been rolled back |
 | [s3-sync-misses-what-a-long-transaction-commits](s3-sync-misses-what-a-long-transaction-commits.md) | An S3 mirror misses what a long transaction commits (open) |
+| [s3-upload-over-a-file-is-refused-after-all-its-parts](s3-upload-over-a-file-is-refused-after-all-its-parts.md) | An upload over a file was refused after all its parts |
 | [s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts](s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts.md) | An upload over a link in a sticky folder is refused after all its parts (open) |
+| [salloc-exits-129-after-its-own-scancel](salloc-exits-129-after-its-own-scancel.md) | `salloc` exited 129 if its command had just cancelled the job |
 | [saved-append-was-torn](saved-append-was-torn.md) | A saved file had a torn append (open) |
 | [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
 | [scattered-commit-and-mount-wait-for-each-other](scattered-commit-and-mount-wait-for-each-other.md) | A large commit and a mount waited for each other for good |
@@ -1222,6 +1234,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [srun-exits-0-though-its-output-file-is-lost](srun-exits-0-though-its-output-file-is-lost.md) | `srun` exited 0 though its output file was lost |
 | [srun-export-differs-from-slurms](srun-export-differs-from-slurms.md) | `srun` gave a step other variables than Slurm does |
 | [srun-misses-a-program-in-its-folder](srun-misses-a-program-in-its-folder.md) | `srun` did not find a program in its folder |
+| [srun-panics-in-a-namespace](srun-panics-in-a-namespace.md) | `srun` panicked within a namespace of processes |
 | [stale-declare-lost-loses-commits](stale-declare-lost-loses-commits.md) | A declaration that had ended still let a namenode go on from its old log |
 | [stall-tripled](stall-tripled.md) | The troubled night at full size stalls for 1 s (open) |
 | [standing-connections-unbounded](standing-connections-unbounded.md) | Workers' standing connections could swamp a machine with many disks |
@@ -1349,6 +1362,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [user-exhausts-a-node](user-exhausts-a-node.md) | Users can exhaust a small node's memory for connections (open) |
 | [user-floods-the-audit-log](user-floods-the-audit-log.md) | Any user could push everybody's records out of the audit log |
 | [valid-gzip-called-damaged](valid-gzip-called-damaged.md) | A sound gzip file was called damaged if it began as BGZF |
+| [variable-for-cores-beats-sruns-flag](variable-for-cores-beats-sruns-flag.md) | From a login node, `SRUN_CPUS_PER_TASK` beat `-c` |
 | [verified-point-is-too-large-to-restore](verified-point-is-too-large-to-restore.md) | A sound point was too large to restore |
 | [verify-calls-a-missing-bucket-damage](verify-calls-a-missing-bucket-damage.md) | `verify` took a missing bucket for damage |
 | [view-change-waits-for-a-slow-namenode](view-change-waits-for-a-slow-namenode.md) | Writes wait 30 s for a namenode behind a slow link, though two sound ones are up (open) |
@@ -1389,6 +1403,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-misses-own-writes-after-a-vanished-file](writer-misses-own-writes-after-a-vanished-file.md) | A writer missed its own appends after another file had vanished |
+| [writer-of-stripes-cannot-rewrite-its-own](writer-of-stripes-cannot-rewrite-its-own.md) | A writer of stripes cannot rewrite its own (open) |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
 | [writes-from-before-a-pause-commit-after-the-lock](writes-from-before-a-pause-commit-after-the-lock.md) | Writes from before a pause can commit after their lock file has passed on |
 | [writes-stall-for-seconds](writes-stall-for-seconds.md) | Writes stall for over 2 s on a very large, overloaded cluster (open) |
