@@ -427,7 +427,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
 | [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
-| [full-scratch-fails-anothers-job-over-its-quota](full-scratch-fails-anothers-job-over-its-quota.md) | One task's full disk fails another user's job on its quota (open) |
+| [full-scratch-fails-anothers-job-over-its-quota](full-scratch-fails-anothers-job-over-its-quota.md) | One task's full disk failed another user's job on its quota |
 | [gateway-thief](gateway-thief.md) | The thief of a gateway's file can disturb that gateway's users (open) |
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
 | [generator-discards-file-in-silence](generator-discards-file-in-silence.md) | A generator that was closed discarded its file, and nobody was told |
@@ -598,7 +598,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none |
 | [logs-reader-misses-its-own-mounts-rewrite](logs-reader-misses-its-own-mounts-rewrite.md) | A log's reader missed its own mount's rewrite |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
-| [lone-datanode-sheds-scheduled-snapshots](lone-datanode-sheds-scheduled-snapshots.md) | With one datanode left, scheduled snapshots are deleted as if it were full (open) |
+| [lone-datanode-sheds-scheduled-snapshots](lone-datanode-sheds-scheduled-snapshots.md) | With one datanode left, scheduled snapshots were deleted as if it were full |
 | [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` (open) |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |

@@ -1,11 +1,13 @@
-# With one datanode left, scheduled snapshots are deleted as if it were full (open)
+# A nearly empty cluster shed its scheduled snapshots
 
-**Showed.** New: the program before the bound on usable room passes. It takes one dead datanode of two, which is forgotten to be replaced. The other is nearly empty, yet the coordinator deletes the scheduled snapshots as if it were full, one every 5 s, down to the newest.
+**Showed.** One of two datanodes died and was forgotten. The other had 89 GiB free, and the coordinator deleted a scheduled snapshot for lack of room.
 
-**Cause.** crates/meta/block-manager/src/lib.rs, `space_with_absent`, counts no byte as free when all the room is in one place.
+**Cause.** The [bound on usable room](large-datanode-lets-snapshots-fill-the-disks.md) leaves out the roomiest place. With one place left that is all the room. Draining all machines but one did the same. No release had this.
 
-**Fix.** None has been tried.
+**Fix.** While the datanodes that are not drained could not take a block however empty they were, shedding goes by their plain free bytes.
 
-**Test.** [A script](../../bugs/open/lone-datanode-sheds-scheduled-snapshots), which is expected to fail.
+**Cost.** None.
+
+**Test.** `the_last_machine_that_is_not_drained_is_not_taken_for_full`, which failed before.
 
 **Found by.** An independent test of the fixes to the core.

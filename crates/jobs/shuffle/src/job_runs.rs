@@ -18,7 +18,7 @@ use pactfs_records::{Partition, RunIndex};
 use pactfs_types::{ErrorKind, NodeName};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SetOnce};
 
 use crate::cut::{Cut, RunSegment, SegmentSource, join, length};
 use crate::inbox::Inbox;
@@ -49,6 +49,8 @@ pub(crate) struct JobRuns {
     /// Pushes this worker's runs, until it is dropped. It waits on `has_grown` for more.
     pub pusher: Mutex<Option<Task>>,
     pub has_grown: Notify,
+    /// Set once a quota or a full cluster has refused to take one of its runs.
+    pub was_refused_room: SetOnce<()>,
 }
 
 #[derive(Clone)]
@@ -92,6 +94,7 @@ impl JobRuns {
             inbox: Inbox::default(),
             pusher: Mutex::default(),
             has_grown: Notify::new(),
+            was_refused_room: SetOnce::new(),
             job: Mutex::new(job),
             client: Mutex::new(client),
             entries,
@@ -174,7 +177,10 @@ impl JobRuns {
             let mut saved_in = saved_in.lock().await;
             if *saved_in != Some(job.generation) {
                 save_run(&self.host, &self.client(), job, id, &win, &run).await.map_err(|error| match error.kind {
-                    ErrorKind::NoSpace => format!("{}: {error}", Saving::NO_ROOM),
+                    ErrorKind::NoSpace => {
+                        _ = self.was_refused_room.set(());
+                        format!("{}: {error}", Saving::NO_ROOM)
+                    }
                     _ => error.to_string(),
                 })?;
                 *saved_in = Some(job.generation);

@@ -189,14 +189,18 @@ impl ShuffleStore {
             if unsaved.is_empty() {
                 return has_dropped;
             }
-            self.storage.is_wanted_by_tasks.store(true, Ordering::Relaxed);
-            let (store, job) = (self.clone(), job_runs.job());
+            let (store, job, runs) = (self.clone(), job_runs.job(), job_runs.clone());
             // It goes on even if the attempt is stopped, since the scheduler must hear of each map that commits.
             let (saving, saved) = futures::channel::oneshot::channel::<()>();
             self.host.detach(async move {
                 let maps = Vec::from_iter(unsaved.iter().map(|run| run.map));
-                // Only the scheduler knows which runs the seal names.
-                if !store.detours.await_saving(&job, Some(maps)).await {
+                // Only the scheduler knows which runs the seal names. It gives up those that are asked for too often in vain.
+                let is_settled = tokio::select! {
+                    biased;
+                    _ = runs.was_refused_room.wait() => true,
+                    are_saved = store.detours.await_saving(&job, Some(maps)) => are_saved,
+                };
+                if !is_settled {
                     store.save_and_report(job, unsaved, false).await;
                 }
                 drop(saving);

@@ -471,7 +471,11 @@ impl BlockManager {
             used_bytes = used_bytes.saturating_add(used);
             free.push((datanode, free_bytes));
         }
-        let free_bytes = registry.usable_bytes(&free, self.context.layout.copies);
+        // If no block can be placed however empty they are, then it is not room that they lack.
+        let free_bytes = match registry.are_enough(free.iter().map(|&(datanode, _)| datanode)) {
+            true => registry.usable_bytes(&free, self.context.layout.copies),
+            false => free.iter().fold(0_u64, |sum, &(_, bytes)| sum.saturating_add(bytes)),
+        };
         Some((
             pactfs_types::block_manager::Space { used_bytes, free_bytes, ..self.admin.space_in(&registry) },
             has_room,

@@ -202,3 +202,16 @@ async fn room_counts_only_where_blocks_can_have_it() {
     rig.rounds(5).await;
     assert_eq!(free_blocks(&rig), [30; 2]);
 }
+
+#[tokio::test]
+async fn the_last_machine_that_is_not_drained_is_not_taken_for_full() {
+    let mut rig = Rig::finalized("a@r/x b@r/x c@r/x d@r/y e@r/z", |_| ()).await;
+    rig.set_disk_blocks("a b c d e", 10);
+    rig.rounds(5).await;
+    for datanode in ["d", "e"] {
+        rig.ask(Request::Drain(name(datanode))).await.unwrap();
+    }
+    rig.rounds(5).await;
+    let (space, _) = rig.block_manager.space_with_absent().unwrap();
+    assert_eq!(space.free_bytes / u64::from(crate::datanode::BLOCK_BYTES), 30);
+}

@@ -1,7 +1,7 @@
 //! A job is blamed only for its own faults: maps' output gives way to tasks, and a limit that is passed is called that.
 
 use pactfs_client::{Client, Options};
-use pactfs_job_api::AttemptOutcome;
+use pactfs_job_api::{AttemptOutcome, AttemptReport, Stage};
 
 use super::full_disks::{RigWithRoom, worker_on};
 use super::restarts::{await_executors, restart};
@@ -34,6 +34,24 @@ fn maps_output_leaves_the_scratch_disk_when_a_task_finds_that_full() {
     assert_eq!(rig.output("sort"), "160000\n");
     let attempts = rig.attempts("sort");
     assert!(attempts.iter().any(|it| it.outcome == AttemptOutcome::Interrupted && it.reason.contains("maps' output")));
+}
+
+#[test]
+fn maps_output_that_a_quota_keeps_from_giving_way_is_not_lost() {
+    let rig = Rig::without_accounts(1, 1);
+    let Some(_worker) = worker_on(&rig, r#"mount -t tmpfs -o size=200m scratch disk; set -- "$@" --memory 256MiB"#)
+    else {
+        return;
+    };
+    rig.sh("seq 8 | pactfs put - /eight; pactfs mkdir /out; pactfs chmod 777 /out");
+    rig.sh("pactfs user add ann --out ann.toml; pactfs quota set --user ann --bytes 1MiB");
+    let stages = "format = 'each-line'\nduplicates = false\nmap.command = 'seq -f %0999.0f 20000'\nreduce.tasks = 1
+        reduce.command = 'set -e; [ $PACTFS_ATTEMPT != 0 ] || head -c 90M /dev/zero > kept; wc -l'";
+    rig.sh(&format!("pactfs --cluster ann.toml job run {}", rig.spec("sort", "/eight", stages)));
+    assert_eq!(rig.output("sort"), "160000\n");
+    let attempts: Vec<AttemptReport> = serde_json::from_value(rig.json("--cluster ann.toml job logs sort")).unwrap();
+    assert!(attempts.iter().any(|it| it.reason.contains("full disk")), "{attempts:?}");
+    assert_eq!(attempts.iter().filter(|it| it.stage == Stage::Map).count(), 8, "{attempts:?}");
 }
 
 #[test]
