@@ -8,7 +8,7 @@ import random
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -243,7 +243,8 @@ def test_keys_links_and_uploads_outlast_a_coordinator(cluster: Cluster, ada: Use
     cluster.command("up")
 
 
-def test_memory_does_not_grow_with_a_stream(cluster: Cluster, ada: User, bucket: str) -> None:
+@pytest.mark.parametrize("laggard", [None, "dn2"])
+def test_memory_does_not_grow_with_a_stream(cluster: Cluster, ada: User, bucket: str, laggard: str | None) -> None:
     """The body is one chunk, as Amazon's library for Go sends it."""
     piece, count = random.randbytes(MIB), 256
     with cluster.another_gateway("--threads", "4") as (endpoint, process):
@@ -258,9 +259,13 @@ def test_memory_does_not_grow_with_a_stream(cluster: Cluster, ada: User, bucket:
             "Content-Length": str(len(head) + count * MIB + len(tail)),
         }
         upload = send_head("PUT", url, ada.sign("PUT", url, headers))
-        for data in [head, *[piece] * count, tail]:
-            upload.sendall(data)
-        assert read_reply(upload).status == 200
+        with ExitStack() as lagging:
+            for nth, data in enumerate([head, *[piece] * count, tail]):
+                if laggard and nth == 16:
+                    cluster.command("pause", laggard)
+                    lagging.callback(cluster.command, "resume", laggard)
+                upload.sendall(data)
+            assert read_reply(upload).status == 200
         assert hashlib.file_digest(begin_reply(send_head("GET", url, ada.sign("GET", url, {}))), "sha1").digest() == sha1
         status = dict(line.split(":") for line in Path(f"/proc/{process.pid}/status").read_text().splitlines())
         kib = {name: int(status[name].split()[0]) for name in ["VmHWM", "RssFile"]}

@@ -234,8 +234,11 @@ class Caller:
         if how == "lock":
             self.take_lock(handle, is_flock := self.dice.random() < 0.5, fcntl.F_RDLCK)
             lock(handle.descriptor, is_flock, fcntl.F_UNLCK)
-        if handle.may_be_refused:
+        # A writer's node moves on at any moment, and a mapping could then only get `SIGBUS`.
+        if handle.may_be_passed:
             self.counts["broken off"] += handle.has_broken_off()
+        elif handle.may_break_off and handle.has_broken_off():
+            self.counts["broken off"] += 1
         elif how == "map" and (size := os.fstat(handle.descriptor).st_size):
             with mmap.mmap(handle.descriptor, size, prot=mmap.PROT_READ) as mapping:
                 handle.check(mapping[:])

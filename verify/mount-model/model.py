@@ -73,7 +73,7 @@ class File:
             shares = handle in writer.companions
             has_version = handle.follows_writers or any(map(old.startswith, handle.may_show))
             keeps_up = shares or (handle.mount == writer.mount and has_version)
-            handle.has_missed_a_rewrite |= not shares and not (writer.appends and new.startswith(old))
+            handle.has_missed_a_rewrite |= handle.mount != writer.mount and not (writer.appends and new.startswith(old))
             is_beside_live = any(it.is_live for it in self.companions_of(handle))
             handle.owes_a_move |= keeps_up and not handle.writes and (not writer.appends or not new.startswith(old))
             if writer.appends and writer.is_outdated:
@@ -147,14 +147,13 @@ class Handle:
     owes_a_move: bool = False
     # Whether it may share the version of an appender whose bytes have landed elsewhere. If so its reads may be refused.
     may_break_off: bool = False
-    # Whether the file has been rewritten other than through its pages, since it was opened or last locked.
+    # Whether the file has been rewritten by another mount since it was opened or last locked.
     has_missed_a_rewrite: bool = False
 
     @property
-    def may_be_refused(self) -> bool:
+    def may_be_passed(self) -> bool:
         """A reader gets an error once a writer that shares its pages has gone on to such a rewrite."""
-        is_passed = self.has_missed_a_rewrite and not self.writes and any(it.writes for it in self.companions)
-        return is_passed or self.may_break_off
+        return self.has_missed_a_rewrite and not self.writes and any(it.writes for it in self.companions)
 
     @property
     def is_live(self) -> bool:

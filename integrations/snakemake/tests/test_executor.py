@@ -217,6 +217,18 @@ def test_a_chmod_does_not_put_back_the_bytes_of_the_rules_snapshot(workflow):
         assert ((workflow / name).read_text(), (workflow / name).stat().st_mode & 0o777) == ("new", 0o664)
 
 
+def test_a_chmod_of_a_file_that_another_has_removed_fails_as_on_a_disk(workflow):
+    workflow.write('rule share:\n    output: "out"\n    shell: "hold share; chmod 664 removed; touch out"\n')
+    (workflow / "removed").write_text("old")
+    (workflow / "removed").chmod(0o644)
+    snakemake = workflow.start()
+    workflow.await_held(snakemake, "share")
+    (workflow / "removed").unlink()
+    workflow.free("share")
+    assert "chmod: cannot access" in finish(snakemake, code=1)
+    assert workflow.names() == []
+
+
 @pytest.mark.parametrize("change", ["echo mine >> shared", "rm shared", "ln -sf out shared", "mv shared moved"])
 def test_a_rule_that_changes_what_somebody_else_has_changed_fails_and_its_log_says_why(workflow, change):
     workflow.write(f'rule late:\n    output: "out"\n    log: "log"\n    shell: "hold late; {change}; touch out log"\n')

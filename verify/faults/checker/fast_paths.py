@@ -71,7 +71,7 @@ def check_unpacked_trees(history: History) -> Iterator[tuple[str, str]]:
         if not (found == (whole, 1) and may_commit or found == ({}, 0) and not must_commit):
             yield "unpacked", f"{len(event['sums'])} files of {len(whole)} are there, or have other bytes: {told}"
         # An append through a mount has read the log's size.
-        if ", and then " in event["said"] and not re.search(r"conflict on \S*/log\b", event["said"]):
+        if ", and then " in event["said"] and not re.search(r"conflict on \S*/log: it read that file's size,", event["said"]):
             yield "apart", f"a mounted transaction lost a conflict over a folder of its own: {told}"
         if event["code"] not in (0, 1, 3):
             yield "progress", f"`run --mount` hung or died: {told}"

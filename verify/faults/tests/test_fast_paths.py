@@ -88,7 +88,11 @@ class UnpackedTrees(Case):
         for lines in [0, 2]:
             self.unpacked("unpacked", 3, self.WHOLE, lines)
 
-    def test_it_loses_no_conflict_and_ends(self) -> None:
+    def test_it_loses_a_conflict_only_over_the_logs_size_and_ends(self) -> None:
+        lost = "lost a conflict on /unpacked/{}: it {}, and then ada changed it"
+        self.unpacked("", 1, {}, 0, lost.format("log", "read that file's size"))
+        self.unpacked("apart", 1, {}, 0, lost.format("log", "followed that path"))
+        self.unpacked("apart", 1, {}, 0, lost.format("1/a", "read that file's size"))
         self.unpacked("apart", 1, {}, 0, "it asked for its size, and then ada changed it")
         self.unpacked("progress", None, {}, 0)
 

@@ -112,14 +112,18 @@ async fn what_a_users_tasks_print_cannot_use_up_the_reserve() {
     }
 
     std::fs::write(&go, "").unwrap();
-    // How long 7,200 attempts take depends on the machine's load. But they must never stall.
+    // How long 7,200 attempts take depends on the machine's load. But they must never stall or crawl.
     let status = || serde_json::from_slice(&cluster.try_sh("pactfs job status --json --user eve loud").stdout).unwrap();
     let (mut seen, mut moved_at): (serde_json::Value, _) = (status(), Instant::now());
+    let mut attempts_then = 0;
     while seen["state"] == "running" {
         tokio::time::sleep(Duration::from_millis(200)).await;
-        let before = std::mem::replace(&mut seen, status());
-        moved_at = if seen["attempts"] == before["attempts"] { moved_at } else { Instant::now() };
-        assert!(moved_at.elapsed() < Duration::from_secs(60), "no attempt has begun for a minute: {seen}");
+        seen = status();
+        let attempts = seen["attempts"].as_u64().unwrap();
+        if attempts >= attempts_then + 500 {
+            (attempts_then, moved_at) = (attempts, Instant::now());
+        }
+        assert!(moved_at.elapsed() < Duration::from_secs(60), "500 attempts have taken a minute: {seen}");
     }
     assert!(seen["state"] == "failed" && seen["attempts"].as_u64() >= Some(8 * 900), "{seen}");
     let waited = cluster.try_sh("timeout 60 pactfs --cluster eve.toml job wait loud");

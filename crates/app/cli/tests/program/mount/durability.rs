@@ -95,7 +95,7 @@ fn until_its_writer_knows_of_a_loss_a_file_cannot_be_put_in_place() {
     cluster.sh("touch mount/draft; pactfs quota set --user admin --bytes 1");
     let program = r#"
         writer = os.open("mount/draft", os.O_WRONLY)
-        attempt(os.write, writer, b"newer")
+        past_quota(os.write, writer, b"newer")
         print(attempt(os.close, os.dup(writer)), attempt(os.rename, "mount/draft", "mount/final"))
         print(attempt(os.write, writer, b"!"), attempt(os.fsync, writer), os.listdir("mount"))"#;
     assert_eq!(cluster.sh(&python(&cluster, program)), "EDQUOT EDQUOT\nEDQUOT EDQUOT ['draft']\n");

@@ -92,8 +92,6 @@ fn a_process_that_maps_under_locks_reads_the_newest_version_by_a_new_descriptor(
             fcntl.flock(other, fcntl.LOCK_EX)
             second = os.open("here/f", os.O_RDWR)
             other.write(b"1")
-            # A `close` ends the lock only after it has returned, and a read does not wait for a lock's holder.
-            fcntl.flock(other, fcntl.LOCK_UN)
         print(attempt(os.read, second, 1))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "b'1'\n");

@@ -36,7 +36,7 @@ fn only_emptying_a_file_that_has_lost_writes_lets_it_be_put_in_place() {
     let program = r#"
         sh("mkdir -p here/d here/e; pactfs quota set --user admin --bytes 1MiB")
         for lost, mode, moved in ("a", "a", "a"), ("d/b", "r", "d"), ("c", "r", "e"), ("g", "w", "g"):
-            attempt(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            past_quota(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file) == "EDQUOT"
             with open(f"here/{lost}", mode) as file:
                 mode == "r" or file.write("end")
@@ -166,7 +166,7 @@ fn a_file_that_has_lost_writes_is_not_synced_or_put_in_place_by_a_copy() {
         import shutil
         sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
         for lost, moved, target, closes in ("a", "a", "f", True), ("b", "b", "f", False), ("d/c", "d", "e", True):
-            attempt(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            past_quota(os.write, file := os.open(f"here/{lost}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file if closes else os.dup(file)) == "EDQUOT"
             with open(f"here/{lost}") as reader:
                 print(attempt(os.fsync, reader), end=" ")
@@ -183,7 +183,7 @@ fn a_file_that_has_lost_writes_can_be_read_and_synced_once_another_client_has_re
     let program = r#"
         sh("pactfs quota set --user admin --bytes 1MiB")
         for name in "moved", "synced":
-            attempt(os.write, file := os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            past_quota(os.write, file := os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
             assert attempt(os.close, file) == "EDQUOT"
         print(attempt(os.rename, "here/moved", "here/f"))
         sh("printf good > there/moved; printf good > there/synced")
@@ -199,7 +199,7 @@ fn nor_is_it_put_in_place_by_a_copy_after_another_client_has_written_to_it() {
         sh("mkdir here/d; pactfs quota set --user admin --bytes 1MiB")
         for lost, moved, target, write in ("a", "a", "f", ">>"), ("b", "b", "f", "1<>"), ("d/c", "d", "e", ">>"):
             sh(f"printf start > here/{lost}")
-            attempt(os.pwrite, file := os.open(f"here/{lost}", os.O_WRONLY), bytes(2 << 20), 5)
+            past_quota(os.pwrite, file := os.open(f"here/{lost}", os.O_WRONLY), bytes(2 << 20), 5)
             assert attempt(os.close, file) == "EDQUOT"
             sh(f"printf end {write} there/{lost}")
             try:
@@ -260,7 +260,7 @@ fn anothers_failed_close_costs_a_mapping_nothing() {
 fn a_log_that_has_lost_an_append_can_be_synced_after_the_next() {
     let program = r#"
         sh("pactfs quota set --user admin --bytes 1MiB")
-        attempt(os.write, file := os.open("here/f", os.O_WRONLY | os.O_APPEND), bytes(2 << 20))
+        past_quota(os.write, file := os.open("here/f", os.O_WRONLY | os.O_APPEND), bytes(2 << 20))
         print(attempt(os.close, file))
         sh("printf 1 >> here/f")
         print(attempt(os.fsync, open("here/f")))"#;

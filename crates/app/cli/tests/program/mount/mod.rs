@@ -81,7 +81,9 @@ fn python(cluster: &Cluster, program: &str) -> String {
     let file = cluster.scratch().join(format!("{}.py", rand::random::<u64>()));
     let start = "import errno, fcntl, mmap, os, socket, subprocess, sys, threading, time\n\
         def attempt(call, *arguments):\n try: return call(*arguments)\n \
-        except OSError as error: return errno.errorcode[error.errno]\nif True:";
+        except OSError as error: return errno.errorcode[error.errno]\n\
+        def past_quota(write, *arguments):\n said = attempt(write, *arguments)\n \
+        assert said == 'EDQUOT' or isinstance(said, int), said\nif True:";
     std::fs::write(&file, format!("{start}{program}")).unwrap();
     format!("python3 {}", file.display())
 }

@@ -64,3 +64,36 @@ fn one_threads_edits_keep_their_order_through_descriptors_of_different_versions_
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "'21on'\n''\n".repeat(2));
 }
+
+/// The other mount's mapping holds up the open and both appends, which wait side by side for its lease.
+fn open_beside_appends_to_two_versions(access: &str, flags: &[&str]) {
+    let program = r#"
+        import concurrent.futures, mmap
+        def write(file, data):
+            return attempt(os.write, file, data), attempt(os.close, file)
+        reader, older = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        write(os.open("there/f", os.O_WRONLY), b"11111111")
+        newer = os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        write(os.open("here/f", os.O_WRONLY), b"2")
+        holder = open("there/f", "r+b")
+        pages = mmap.mmap(holder.fileno(), 0)
+        pool, calls = concurrent.futures.ThreadPoolExecutor(3), []
+        for call in [lambda: write(os.open("here/f", ACCESS), b"w"), lambda: write(older, b"o"), lambda: write(newer, b"n")]:
+            calls.append(pool.submit(call))
+            time.sleep(0.4)
+        pages.close(), holder.close()
+        concurrent.futures.wait(calls)
+        print([call.result() for call in calls[1:]], sorted(open("there/f").read()[8:]))"#;
+    let Some(said) = said_on_two_mounts(flags, &program.replace("ACCESS", access)) else { return };
+    assert_eq!(said, "[(1, None), (1, None)] ['n', 'o']\n");
+}
+
+#[test]
+fn an_open_that_could_map_its_file_does_not_jam_appends() {
+    open_beside_appends_to_two_versions("os.O_RDWR", &[]);
+}
+
+#[test]
+fn an_open_only_for_writing_does_not_jam_appends() {
+    open_beside_appends_to_two_versions("os.O_WRONLY", &["--timeout", "8s"]);
+}

@@ -222,7 +222,7 @@ fn the_unlock_of_one_byte_fails_if_another_files_writes_are_lost() {
     let program = r#"
         sh("pactfs quota set --user admin --bytes 1MiB")
         fcntl.lockf(lock := os.open("here/f", os.O_RDWR), fcntl.LOCK_EX, 1)
-        attempt(os.write, os.open("here/data", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+        past_quota(os.write, os.open("here/data", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
         print(attempt(fcntl.lockf, lock, fcntl.LOCK_UN, 1))"#;
     let Some(said) = said_on_two_mounts(&[], program) else { return };
     assert_eq!(said, "EDQUOT\n");
@@ -233,7 +233,7 @@ fn only_sqlites_own_locks_are_spared_another_files_loss() {
     let program = r#"
         import sqlite3
         def overfill(name):
-            attempt(os.write, os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
+            past_quota(os.write, os.open(f"here/{name}", os.O_WRONLY | os.O_CREAT), bytes(2 << 20))
         sh("pactfs quota set --user admin --bytes 1MiB")
         db = sqlite3.connect("here/db", isolation_level=None)
         db.executescript("pragma journal_mode = wal; create table rows (n); begin; insert into rows values (1)")
