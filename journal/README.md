@@ -164,6 +164,7 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [reviews/changed-fault-tests](reviews/changed-fault-tests.md) | Are the fault tests that changed since `4ea1618` as strict? |
 | [reviews/changed-tests](reviews/changed-tests.md) | Is each test that has changed since `e9bd3a6` as strict, file by file? |
 | [reviews/changed-tests-0.8.0](reviews/changed-tests-0.8.0.md) | The same for ACLs, leases and "up to date" in 0.8.0 |
+| [reviews/changed-tests-0.9.0](reviews/changed-tests-0.9.0.md) | The same for 0.9.0, and which tests that 0.8.0 had weakened are restored |
 | [reviews/strict-checks](reviews/strict-checks.md) | Are the checks as strict as the documents, and what caused the unexplained failures? |
 | [runs/fault-check](runs/fault-check.md) | What did each long run of the fault check cover, and how long did writes wait? |
 | [runs/promise-checks](runs/promise-checks.md) | Which runs lie behind the list of promises, and what did each break? |

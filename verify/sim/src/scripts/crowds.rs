@@ -28,7 +28,7 @@ struct Traffic {
 
 impl Traffic {
     /// Without routes, a holder of one block would send ten times the file. With them it sends about half a file more than
-    /// others, before it has noticed the crowd. The limits leave room for a machine that happens to hold every block.
+    /// others, before it has noticed the crowd. The limits leave room for an unlucky placement, but not for twice the usual.
     fn assert_at_most(&self, files_sent: f64, connections: usize) {
         let most_sent = *self.sent_bytes.values().max().unwrap() as f64 / FILE_BYTES as f64;
         let mut sent = Vec::from_iter(self.sent_bytes.values().copied());
@@ -79,7 +79,7 @@ fn no_machine_sends_much_more_than_the_file_that_all_read() {
     play_adjusted(2, adjust, |world| async move {
         let files = store(&world, [FILE_BYTES]).await.unwrap();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        traffic.assert_at_most(3.0, 32);
+        traffic.assert_at_most(2.25, 24);
     });
 }
 
@@ -89,7 +89,7 @@ fn nor_if_it_is_coded() {
         let files = store(&world, [FILE_BYTES]).await.unwrap();
         code(&world).await.unwrap();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        traffic.assert_at_most(3.0, 48);
+        traffic.assert_at_most(2.25, 44);
     });
 }
 
@@ -104,7 +104,7 @@ fn nor_if_a_holder_and_others_are_paused_or_dead() {
         }
         machine("dn50").kill();
         let traffic = all_read(&world, &readers(&world), &files).await;
-        traffic.assert_at_most(4.0, 40);
+        traffic.assert_at_most(2.75, 26);
     });
 }
 
