@@ -1,6 +1,6 @@
 # Are the tests that 0.9.0 changed as strict?
 
-An independent check, which wrote none of them, read each change from `f104fcbf` to `efc3a3fe`, and the tests that 0.8.0 had weakened. Its runs were at a load of 70 to 190 on 32 cores.
+An independent check, which wrote none of them, read each change from `f104fcbf` to `dd5c1893`, and the tests that 0.8.0 had weakened. Its runs were at a load of 70 to 190 on 32 cores.
 **Four changes were weaker than they had to be, and are tightened.** The tightening has had no independent check, and no planted bug was run against it.
 
 ## Weaker
@@ -42,7 +42,7 @@ An independent check, which wrote none of them, read each change from `f104fcbf`
 |---|---|
 | A read after a lock's holder has closed (`940fc16c`) | **Restored.** It failed once in 31 runs, and now passed 300 in a row. |
 | A user who fills the namenodes (`780dd793`) | **Still weaker.** The old test failed 12 runs of 48, on [an open bug](../bugs/reserve-open-for-a-second.md), which must be mended first. |
-| A crowd's busiest machine (`1ac245a4`) | **Restored with paused holders:** 2.75 times the file, where 30 seeds sent at most 2.26. The other old limits, 1.75 and 1.5, fail 2 and 3 seeds of 30, at up to 1.90 and 1.68. Both are now 2.25, from 3, which catches twice the usual share. Connections are back at 24 and 26, and at 44 for a coded file, which took up to 40. |
+| A crowd's busiest machine (`1ac245a4`) | **Restored with paused holders:** 2.75 times the file, where 30 seeds sent at most 2.26. The other old limits, 1.75 and 1.5, fail 2 and 3 seeds of 30, at up to 1.90 and 1.68. Both are now 2.25, from 3, which catches twice the usual share. Connections are back at 24 and 26, and at 44 for a coded file, which took up to 40. The limits were set from those measurements, and the tests were not built again with them. |
 | The gateway's memory | **Tightened.** It now also runs with a datanode paused, which passed 30 times in a row, and took 37 to 46 MiB of its 64. A datanode that is only slow is not tried. |
 | Two appenders and an opener, side by side | **Both tests are restored**, and passed 30 times in a row. |
 | `lock_beside_reader`, and planted bug 27 | **Still weaker.** The old race cannot return, since a lock now brings along the readers of its version. It would take a new planted bug to show that this one can fail. |
