@@ -6,20 +6,50 @@
 //!
 //! A hold must not keep out the work for which the running work waits. So nobody holds a cap for the cores of a *driver*, which is a
 //! script that submits or follows others, as a workflow engine does. Nor does anybody while reduces there wait for lost maps.
+//! Other waits cannot be seen, such as one for a file. So a hold with no known end gives way for one tick when its [`Patience`] runs
+//! out. That doubles each time, and so soon outlasts the narrow work.
 
 use std::time::Duration;
 
 use pactfs_job_api::scripts::ScriptId;
 use pactfs_job_api::{Counted, Resources, Wait};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Board;
 use super::bid::Bid;
+use crate::clock::TICK;
 use crate::policy::shares::{Cap, Claimant};
 use crate::scripts::lines::LineId;
 use crate::scripts::timetable::{Room, Timetable, end_ms};
 
+const FIRST_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Patience {
+    /// For how long each has held a cap, in all, and at what total it next gives way.
+    held: FxHashMap<Claimant, (Duration, Duration)>,
+    /// Until the next tick, nobody holds the caps of these.
+    giving_way: Vec<(Claimant, Cap)>,
+}
+
 impl Board {
+    /// Call this on each tick, before the holds are lifted.
+    pub(super) fn age_cap_holds(&mut self) {
+        let Patience { held, giving_way } = &mut self.patience;
+        held.retain(|&claimant, _| self.shares.has(claimant));
+        giving_way.clear();
+        for &(claimant, cap, _) in
+            self.reservations.caps_held.iter().filter(|&&(.., from_ms)| from_ms <= self.now.wall_ms)
+        {
+            let (total, limit) = held.entry(claimant).or_insert((Duration::ZERO, FIRST_PATIENCE));
+            *total += TICK;
+            if total >= limit {
+                *limit = *limit * 2 + FIRST_PATIENCE;
+                giving_way.push((claimant, cap));
+            }
+        }
+    }
+
     /// A running script has submitted another, or asked about one. A new scheduler learns of that when it next asks.
     pub fn note_driver(&mut self, id: ScriptId) {
         self.scripts.drivers.extend(self.scripts.placed.contains_key(&id).then_some(id));
@@ -67,7 +97,8 @@ impl Board {
         let may_hold = self.shares.is_worth_holding(claimant, cap, needs)
             && needs.cores.saturating_add(kept_cores.sum()) <= self.shares.cores_max(claimant, cap)
             && self.hindrance(claimant) == Some(Wait::QueueFull)
-            && !self.is_put_off(claimant);
+            && !self.is_put_off(claimant)
+            && !self.patience.giving_way.iter().any(|&(other, cap)| self.shares.is_under(cap, other, claimant));
         may_hold.then_some(Bid::HoldCap { claimant, cap })
     }
 

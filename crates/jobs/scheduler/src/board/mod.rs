@@ -108,6 +108,7 @@ pub(crate) struct Board {
     pub push_bytes_min: u64,
     vacancies: Vacancies,
     reservations: WorkerReservations,
+    patience: capping::Patience,
     /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
     /// the passing of time changes that too.
     changed_workers: Vec<NodeName>,
@@ -158,6 +159,7 @@ impl Board {
             push_bytes_min: crate::PUSH_BYTES_MIN,
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
+            patience: Default::default(),
             changed_workers: Vec::new(),
             changed_jobs: Vec::new(),
             reconsider: false,
@@ -198,6 +200,7 @@ impl Board {
         self.send_push_plans();
 
         self.note_unseen_drivers();
+        self.age_cap_holds();
         self.lift_all_reservations();
         self.shares.set_total(self.fleet.total());
         self.shares.note_time(self.now.instant);

@@ -82,3 +82,35 @@ fn nobody_holds_a_cap_for_the_cores_of_a_script_that_may_be_waiting_for_others()
         assert_eq!(site.running(), [engine, rule]);
     }
 }
+
+#[test]
+fn a_hold_with_no_known_end_gives_way_ever_more_seldom() {
+    for queue in caps(2) {
+        let mut site = Site::new(&[8]);
+        site.step(|board| board.shares.set_queue("default", queue));
+        let server = site.submit(sized(1, 0));
+        let wide = site.submit(sized(2, 0));
+        site.submit(sized(2, 5));
+        let clients = [(); 3].map(|()| site.submit(sized(1, 0)));
+        for (client, seconds) in clients.into_iter().zip([30, 60]) {
+            site.pass(seconds - 1);
+            assert_eq!(site.running(), [server]);
+            site.pass(2);
+            assert_eq!(site.running(), [server, client]);
+            site.end(client, exit(0));
+        }
+        site.end(server, exit(0));
+        assert_eq!(site.running(), [wide]);
+    }
+}
+
+#[test]
+fn a_hold_with_a_known_end_does_not_give_way() {
+    for queue in caps(2) {
+        let mut site = Site::new(&[8]);
+        site.step(|board| board.shares.set_queue("default", queue));
+        let [first, ..] = [(1, 10), (2, 0), (1, 0)].map(|(cores, minutes)| site.submit(sized(cores, minutes)));
+        site.pass(100);
+        assert_eq!(site.running(), [first]);
+    }
+}
