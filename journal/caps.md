@@ -20,7 +20,7 @@ A hold is lifted whenever a run ends, and at each tick. It is taken again only i
 ## A deadlock that the first version had
 
 A workflow engine that runs as a script has one core of a cap of 16, and a script of 16 cores holds that cap. The engine's rules then never start, so it never ends. We found this by reasoning, after the first version had passed its tests.
-A time limit on holds would bring the starvation back for long scripts. Instead the scheduler notes which running scripts submit or follow others, and nobody holds a cap for their cores. For the same reason nobody holds one while reduces wait for lost maps.
-An independent test [found two more ways to wait](bugs/held-cap-deadlocks-salloc-and-job-run.md), which are now spared too. A script that waits for another only by watching a file or a port is not known to wait, and still deadlocks.
+A fixed time limit on holds would bring the starvation back for long scripts. Instead the scheduler notes which running scripts submit or follow others, and nobody holds a cap for their cores. For the same reason nobody holds one while reduces wait for lost maps.
+An independent test [found two more ways to wait](bugs/held-cap-deadlocks-salloc-and-job-run.md), which are now spared too. A script that waits for another only by watching a file or a port is not known to wait. So a hold with no known end [gives way at doubling intervals](bugs/script-that-watches-a-file-deadlocks-at-a-cap.md).
 
 A worker's gap also takes long scripts on cores that the wide one will not need. A cap does not, since fewer cores than the wide one's width are idle.

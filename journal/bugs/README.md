@@ -1067,7 +1067,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [script-refuses-its-submitters-own-cluster-flag](script-refuses-its-submitters-own-cluster-flag.md) | Under a task account, a script's `--cluster` was refused though it named the submitter's own file |
 | [script-saves-in-a-home-that-is-removed](script-saves-in-a-home-that-is-removed.md) | A script saved its results in a home that was removed |
 | [script-that-excludes-its-only-workers-waits-for-ever](script-that-excludes-its-only-workers-waits-for-ever.md) | A script that excluded its only workers waited for ever |
-| [script-that-watches-a-file-deadlocks-at-a-cap](script-that-watches-a-file-deadlocks-at-a-cap.md) | A script that waits for another's file can deadlock at a queue's cap (open) |
+| [script-that-watches-a-file-deadlocks-at-a-cap](script-that-watches-a-file-deadlocks-at-a-cap.md) | A script that waited for another's file deadlocked at a queue's cap |
 | [script-with-a-cache-fails-when-it-tidies-its-folder](script-with-a-cache-fails-when-it-tidies-its-folder.md) | A script that left a cache in its home failed if it had closed or removed its folder |
 | [script-writes-beneath-a-mount-with-a-leftover](script-writes-beneath-a-mount-with-a-leftover.md) | A script wrote beneath a mount whose folder had a leftover |
 | [script-writes-beneath-the-users-mount](script-writes-beneath-the-users-mount.md) | A script wrote beneath its user's mount |

@@ -16,6 +16,7 @@ None lost confirmed data, and none committed half of an atomic job's awaited wor
 ## Mended
 
 - [A held cap deadlocked with `salloc`, and with a script that ran a job](../bugs/held-cap-deadlocks-salloc-and-job-run.md).
+- [A held cap deadlocked with a script that waited for a file](../bugs/script-that-watches-a-file-deadlocks-at-a-cap.md).
 - [An atomic command on a terminal lost its work to a `timeout`](../bugs/atomic-terminal-takes-timeout-for-a-job.md).
 - [`SRUN_CPUS_PER_TASK` beat `-c`](../bugs/variable-for-cores-beats-sruns-flag.md).
 - [`salloc` exited 129 after its own `scancel`](../bugs/salloc-exits-129-after-its-own-scancel.md).
@@ -26,11 +27,8 @@ None lost confirmed data, and none committed half of an atomic job's awaited wor
 
 | bug | before the changes |
 |---|---|
-| A held cap deadlocks if a running script waits, by a file or a port, for a later one. Its whole queue then stops, which is worse than the starvation that holding ended, though rarer. | It passed. |
 | A visitor that opens a file for writing and writes nothing, as a query in SQLite does, fails an atomic script if it then fails. | It passed. |
 | A step under `salloc` or with `--jobid` refuses flags that make no difference, such as `--oversubscribe`. | It passed. |
 | A step exits 0 though its `pactfs put` was refused over a quota. Its job does fail. | The same. |
-
-One way out of the deadlock was thought of and not built: lift a hold for a moment once nothing under its cap has ended for some time, and double that time.
 
 `USR1` to an atomic `srun` that only awaits its command's background now discards the work, with exit code 138. Task accounts, GPUs, workers without root and a worker's restart were not tried.
