@@ -1,11 +1,13 @@
-# An upload over a link in a sticky folder is refused after all its parts (open)
+# An upload over a link in a sticky folder was refused only after all its parts
 
-**Showed.** New: the older program completed this upload, in place. It takes a multipart upload over a colleague's link in a sticky folder. The upload begins, every part is taken, and only its completion is refused.
+**Showed.** A multipart upload over a colleague's hard or symbolic link in a sticky folder began, and every part was taken. Its completion was refused. Before writes came to replace links, it succeeded.
 
-**Cause.** `Target::check_rights` (crates/access/gateway/src/s3/target.rs) asks for the right to write the folder, and overlooks the sticky bit.
+**Cause.** The check at the start repeated the commit's rules, and lacked the one for sticky folders.
 
-**Fix.** None has been tried.
+**Fix.** For a link it now tries the commit's own operation, in a transaction that it aborts.
 
-**Test.** [A script](../../bugs/open/s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts), which is expected to fail.
+**Cost.** A multipart upload or a large PUT of a new key asks the coordinator once more. One over a link also aborts a transaction.
 
-**Found by.** An independent test of the gateway's fixes.
+**Test.** `test_an_upload_over_anothers_link_in_a_sticky_folder_is_refused_at_its_start`, which failed before.
+
+**Found by.** [An independent test](../reviews/operating-fixes-0.9.0.md) of the gateway's mends.

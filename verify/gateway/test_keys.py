@@ -87,6 +87,21 @@ def test_an_upload_over_a_link_that_may_not_be_replaced_is_refused_at_its_start(
     assert refusal(eve.s3.create_multipart_upload, Bucket=ada.name, Key="a") == "AccessDenied"
 
 
+def test_an_upload_over_anothers_link_in_a_sticky_folder_is_refused_at_its_start(ada: User, eve: User) -> None:
+    top, keys = ada.name, ["hard", "soft", "dangling"]
+    ada.put(f"/{top}/a", b"old")
+    ada.pactfs("chmod", "666", f"/{top}/a")
+    ada.pactfs("chmod", "1777", f"/{top}")
+    ada.pactfs("ln", f"/{top}/a", f"/{top}/hard")
+    ada.pactfs("ln", "-s", "a", f"/{top}/soft")
+    ada.pactfs("ln", "-s", "nowhere", f"/{top}/dangling")
+    before = ada.pactfs("ls", "-l", f"/{top}")
+    for key in keys:
+        assert refusal(eve.s3.create_multipart_upload, Bucket=top, Key=key) == "AccessDenied"
+        ada.s3.create_multipart_upload(Bucket=top, Key=key)
+    assert ada.pactfs("ls", "-l", f"/{top}") == before
+
+
 def test_the_folders_that_go_with_a_key_are_those_that_its_commit_made(ada: User, bucket: str) -> None:
     ada.s3.put_object(Bucket=bucket, Key="emptied/old")
     uploads = [begin_put(ada, f"/{bucket}/{folder}/x") for folder in ["put", "emptied"]]

@@ -5,7 +5,6 @@
 //! that takes the right to write it.
 
 use pactfs_client::Files;
-use pactfs_types::acl::WRITE;
 use pactfs_types::op::{Answer, Detachment, IfExists, Kind, Op, Rights, Step};
 use pactfs_types::tokens::Scope;
 use pactfs_types::{Error, ErrorKind, FsPath};
@@ -77,19 +76,27 @@ impl Target {
 
     /// Refuses now what the commit would refuse after a long upload.
     pub async fn check_rights(&self, caller: &Caller) -> S3Result<()> {
+        let own = vec![Op::Stat { path: self.path.clone(), follow: false }];
+        let own = caller.run(&caller.files, own).await.and_then(Object::from_answers).map(|it| it.stat);
         let write = Rights { write: true, ..Rights::default() };
-        let path = format!("{}/", self.folders[self.found - 1]).parse().or_s3()?;
-        let mut checks = vec![Op::CheckRights { path, rights: Rights { execute: true, ..write } }];
-        if let Some(existing) = self.existing.as_ref().filter(|it| it.stat.kind == Kind::File) {
-            let own = vec![Op::Stat { path: self.path.clone(), follow: false }];
-            let own = caller.run(&caller.files, own).await.and_then(Object::from_answers);
-            if own.is_ok_and(|own| own.stat.inode == existing.stat.inode && own.stat.links == 1) {
-                checks = vec![Op::CheckRights { path: self.path.clone(), rights: write }];
-            } else if !existing.stat.permissions().allow(&caller.client.whoami().await.or_s3()?, WRITE) {
-                return Err(from_fs(Error::denied(format!("you may not write the file that {} shows", self.path))));
+        let check = |path, rights| caller.run(&caller.files, vec![Op::CheckRights { path, rights }]);
+        let checked = match own {
+            Ok(own) if own.kind == Kind::File && own.links == 1 => check(self.path.clone(), write).await,
+            // A link gives way by several rules, which only the operation knows. It is tried, and never committed.
+            Ok(own) if matches!(own.kind, Kind::File | Kind::Symlink) => {
+                let trial = caller.client.begin().await.or_s3()?;
+                let tried =
+                    caller.run(&trial, vec![Op::Detach { path: self.path.clone(), how: Detachment::Empty }]).await;
+                _ = trial.abort().await;
+                tried
             }
-        }
-        match caller.run(&caller.files, checks).await {
+            Err(error) if !is_absence(&error) => Err(error),
+            _ => {
+                let folder = format!("{}/", self.folders[self.found - 1]).parse().or_s3()?;
+                check(folder, Rights { execute: true, ..write }).await
+            }
+        };
+        match checked {
             // It has been removed meanwhile, and the commit will make it again.
             Err(error) if is_absence(&error) => Ok(()),
             checked => checked.map(drop).or_s3(),
