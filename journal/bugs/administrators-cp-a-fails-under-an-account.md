@@ -4,7 +4,7 @@
 
 **Cause.** Once [mounts showed true owners](scripts-cleanup-of-own-files-removes-a-colleagues.md), `cp` gave its copy to the colleague, which an administrator may. The kernel then refused the task's account its permissions.
 
-**Fix.** Only root may give a file to a stand-in number. `cp` goes on after that refusal, as on a disk. By reading, it still fails for an owner whom the machine knows by name, since an administrator's `chown` asks for the same.
+**Fix.** Only root may give a file to a stand-in number. `cp` goes on after that refusal, as on a disk. An owner whom the machine knows by name [shows there as a stand-in too](half-privileged-cp-p-fails-for-a-known-owner.md), since an administrator's `chown` asks for the true number.
 
 **Cost.** That refusal.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Its guard counted only revocations.
 
-**Fix.** It also refuses if over a tenth of the users, and at least two, are in groups that the machine no longer knows. Below that, a first group that has only lost its name is kept.
+**Fix.** It also refuses if over a tenth of the users, and at least two, are in groups that the machine no longer knows. Below that, a first group that has only lost its name is kept, [until a run with `--force`](sync-needs-force-for-ever.md).
 
 **Cost.** Removing or renaming a large group takes `--force`.
 

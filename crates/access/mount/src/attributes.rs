@@ -130,6 +130,11 @@ impl OwnerIds {
         self.ours() == 0 && self.user.as_ref().is_some_and(|user| !user.superuser) && self.users.is_stand_in(uid)
     }
 
+    /// Whether we are root with an ordinary user's key, or the reverse. `cp -p` then cannot give a copy to its original's owner.
+    fn is_half_privileged(&self) -> bool {
+        self.user.as_ref().is_some_and(|user| user.superuser != (self.ours() == 0))
+    }
+
     pub fn number_in_acl(&self, whom: &Named) -> u32 {
         match whom {
             Named::User(name) if self.account.is_some() && self.is_user(name) => self.ours(),
@@ -171,6 +176,8 @@ impl OwnerIds {
             ShownOwners::UnknownAsNobody => self.users.known(name).unwrap_or(NOBODY),
             ShownOwners::UserByName if is_ours => self.users.known(name).unwrap_or_else(|| self.ours()),
             ShownOwners::UserAsOurs if is_ours => self.ours(),
+            // With a true number, a copier's `chown` could not be told from one that is meant.
+            ShownOwners::UserAsOurs if self.is_half_privileged() => self.users.stand_in(name),
             _ => self.number_of_another(name),
         }
     }

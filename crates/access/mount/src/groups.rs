@@ -92,8 +92,10 @@ impl UserIds {
         self.0.lock().stand_in(name)
     }
 
+    /// It may be another mount's, as in an archive that was made there.
     pub fn is_stand_in(&self, number: u32) -> bool {
-        self.0.lock().stand_ins.contains_key(&number)
+        let is_shown = self.0.lock().stand_ins.contains_key(&number);
+        is_shown || STAND_INS.contains(&number) && matches!(User::from_uid(number.into()), Ok(None))
     }
 
     /// A number that this machine says has no name goes by its digits.

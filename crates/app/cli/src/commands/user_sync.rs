@@ -112,8 +112,10 @@ impl SyncArgs {
             let vanished =
                 directory.vanished(former.iter().filter(|it| !groups.contains(it) && **it != group_of_one(&name)))?;
             plan.in_vanished_groups.extend((!vanished.is_empty()).then(|| name.clone()));
-            if let Some(first) = former.first().filter(|it| vanished.contains(it) && is_number(&groups[0])) {
-                // Only its name has gone, perhaps for a moment.
+            // Only its name has gone, perhaps for a moment. `--force` says that it is for good, or no later run would pass.
+            if let Some(first) = former.first().filter(|it| vanished.contains(it) && is_number(&groups[0]))
+                && !self.force
+            {
                 groups[0].clone_from(first);
             }
             if groups.len() > GROUPS_MAX {

@@ -62,6 +62,22 @@ fn a_colleagues_file_is_not_ones_own_on_a_mount_and_can_still_be_copied() {
 }
 
 #[test]
+fn root_with_an_ordinary_key_can_copy_and_unpack_any_colleagues_file() {
+    if !can_mount() || !rustix::process::geteuid().is_root() {
+        return skip("it takes root");
+    }
+    let printed = sh(
+        &cluster(),
+        r#"ada mkdir /d
+        for owner in eve daemon root; do echo | pactfs put - /d/$owner; pactfs chown $owner:lab /d/$owner; done
+        mounted() { ada run --mount -- sh -ec "cd \$PACTFS_MOUNT/d; $1"; }
+        mounted 'cp -p daemon copy; tar cf all.tar eve daemon root; find . -type f -uid 0 | sort'
+        mounted 'mkdir back; tar xf all.tar -C back; chown daemon copy 2> /dev/null || echo refused'; ada ls /d/back"#,
+    );
+    assert_eq!(printed, "./all.tar\n./copy\nrefused\ndaemon\neve\nroot\n");
+}
+
+#[test]
 fn an_entry_for_a_group_that_nobody_can_be_in_is_refused_and_a_large_group_keeps_its_name() {
     let cluster = cluster();
     refused(

@@ -79,3 +79,14 @@ fn a_directory_that_has_lost_its_groups_changes_nothing() {
     sync("sed -i /^lab/d group; sync").failed(1, "3 of 3 users are in groups that this machine no longer knows");
     assert_eq!(cluster.sh("pactfs user list"), before);
 }
+
+#[test]
+fn one_forced_run_settles_that_a_primary_group_is_gone() {
+    let cluster = Cluster::new();
+    let printed = cluster.sh(&format!(
+        r"{SYNC}printf '%s:x:%s:%s:::\n' ada 501 601 bob 502 601 > passwd
+        printf '%s\n' staff:x:600:ada,bob lab:x:601: > group; sync > /dev/null
+        sed -i /^lab/d group; sync --force; sync"
+    ));
+    assert_eq!(printed, "update ada, in 601, staff\nupdate bob, in 601, staff\n0 unchanged\n2 unchanged\n");
+}

@@ -25,6 +25,16 @@ fn a_script_tells_its_users_files_from_a_colleagues_and_can_name_its_user() {
 }
 
 #[test]
+fn an_administrators_task_can_copy_and_edit_a_users_file() {
+    let Some(rig) = rig(1) else { return };
+    rig.sh("for owner in ada daemon; do echo a | pactfs put - /d/$owner; pactfs chown $owner /d/$owner; done");
+    let command = "set -e; cd $PACTFS_MOUNT/d; find . -type f -user $(id -u); cp -p daemon copy; sed -i s/a/b/ daemon; \
+        stat -c %a copy daemon";
+    let spec = rig.spec("edit", "/d/ada", &format!("[map]\nmount = true\ncommand = '{command}'"));
+    assert_eq!(rig.sh(&format!("pactfs job run {spec} >&2; pactfs cat /out/edit/part-00000")), "644\n644\n");
+}
+
+#[test]
 fn a_tasks_copy_among_its_outputs_is_open_to_no_other_group() {
     let Some(with_accounts) = rig(1) else { return };
     for rig in [with_accounts, super::script_runs::with_ada(Rig::without_accounts(1, 1))] {
