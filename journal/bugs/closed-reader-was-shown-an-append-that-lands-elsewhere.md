@@ -1,11 +1,14 @@
-# A reader was shown an append that then lands elsewhere (open)
+# A reader that had left was shown an append that landed elsewhere
 
-**Showed.** Plain use. New since 0.8.0: the older program passes. A program keeps a log open and appends "a". `cat` on its mount shows "a". Another mount then appends "b", and the saved log is "b", "a". So `cat` has shown a version that never was, and a poller that goes on from its offset gets "a" twice and never "b".
+**Showed.** A program kept a log open and appended `a`, and `cat` on its mount showed that. Another mount then appended `b`, and the saved log was `b`, `a`.
+A poller that goes on from its offset would get `a` twice, and never `b`. It came with [one node for a mount](../one-node-for-a-mount.md), and no release has it.
 
-**Cause.** State::has_leased_writes (crates/access/mount/src/state.rs) forgets that appends have been shown once their reader has closed the file. The lease then goes before they have committed. With CONTROL=1 the reader stays open.
+**Cause.** Appends that had been shown kept the lease only while their reader had the file open.
 
-**Fix.** None has been tried.
+**Fix.** A reader that leaves marks the layers that it may have seen. Those commit before the lease goes.
 
-**Test.** [A script](../../bugs/open/closed-reader-was-shown-an-append-that-lands-elsewhere), which is expected to fail.
+**Cost.** Another client's append waits for that commit, as it does beside a reader that stays.
 
-**Found by.** An independent test of the fixes to the mount.
+**Test.** `mount::followers::an_append_lands_where_it_was_shown_though_its_reader_has_left`, which failed before.
+
+**Found by.** [An independent test](../reviews/mount-fixes-0.9.0.md) of the mount's fixes.

@@ -1,11 +1,13 @@
-# A writer of stripes cannot rewrite its own (open)
+# A writer of stripes could not rewrite its own
 
-**Showed.** Plain use. New since 0.8.0: the older program passes. Two mounts write their own stripes of a growing file, each by one descriptor. A writer that comes back to a stripe of its own gets ESTALE, each time.
+**Showed.** Two mounts wrote their own stripes of a growing file. A writer that came back to one of its own got `ESTALE`, each time. No release has it.
 
-**Cause.** Tree::check_overwrites_nothing_unseen (crates/access/mount/src/overwrites.rs) lets a write fill the hole at the end that its descriptor last saw, but keeps that end, and then takes the writer's own bytes for another's. With CONTROL=1 both write on one mount.
+**Cause.** A descriptor keeps the end that it last saw, so that it writes over no other client's append. It was allowed to fill a hole there, but kept that end, and then took its own bytes for another's.
 
-**Fix.** None has been tried.
+**Fix.** Filling the hole forgets that end.
 
-**Test.** [A script](../../bugs/open/writer-of-stripes-cannot-rewrite-its-own), which is expected to fail.
+**Cost.** None.
 
-**Found by.** An independent test of the fixes to the mount.
+**Test.** `mount::growth::a_writer_that_has_filled_the_hole_at_its_old_end_can_write_there_again`, which failed before.
+
+**Found by.** [An independent test](../reviews/mount-fixes-0.9.0.md) of the mount's fixes.

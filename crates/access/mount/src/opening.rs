@@ -460,6 +460,10 @@ impl Tree {
     pub fn detach(&self, handle: FileHandle) -> Result<Arc<OpenFile>> {
         let file = self.open_files.lock().remove(&handle).ok_or(FuseError(Errno::EBADF))?;
         let mut state = file.node.state.lock();
+        let is_reading = |it: &Opener| it.handle == handle && !it.access.write && !it.is_waiting_to_read;
+        if !self.is_transaction && state.files.iter().any(is_reading) {
+            state.shown_through = state.layers().last().map_or(0, |layer| layer.number);
+        }
         state.files.retain(|other| other.handle != handle);
         if file.access.write && !state.has_writers() {
             state.seal();

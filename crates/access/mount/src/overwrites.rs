@@ -79,7 +79,13 @@ impl Tree {
             reader.unwrap_or_else(|| file.grip.clone())
         };
         // Whoever has written further on has only left a hole here.
-        let is_hole = self.pin(&grip).await?.read(written).await?.iter().all(|&byte| byte == 0);
-        if is_hole { Ok(()) } else { Err(FuseError::STALE) }
+        if self.pin(&grip).await?.read(written.clone()).await?.iter().any(|&byte| byte != 0) {
+            return Err(FuseError::STALE);
+        }
+        // What lies there from now on is its own.
+        for writer in file.node.state.lock().files.iter_mut().filter(|it| it.handle == file.handle) {
+            writer.missed_end.take_if(|end| *end == written.start);
+        }
+        Ok(())
     }
 }

@@ -85,6 +85,8 @@ pub struct State {
     pub shared_pages: Option<SharedPages>,
     /// Whether another of the mount's nodes has [rewritten its version](crate::parted_readers).
     pub owes_a_move: bool,
+    /// The number of the last layer that a reader may have seen before it left.
+    pub shown_through: u64,
     /// How often it has moved on to a version that its own commits did not make, and the tick at which it last did.
     pub moves: u64,
     pub moved_at: u64,
@@ -167,6 +169,7 @@ impl State {
             pages: Pages::default(),
             shared_pages: None,
             owes_a_move: false,
+            shown_through: 0,
             moves: 0,
             moved_at: 0,
             is_shedding: false,
@@ -349,7 +352,8 @@ impl State {
     /// Whether it has writes that must commit before its lease is returned. Those include appends that its readers have
     /// been shown, and which another client's would displace.
     pub fn has_leased_writes(&self) -> bool {
-        self.has_writes_in_place() || (self.is_dirty() && (self.is_live() || self.has_plain_readers()))
+        let was_shown = self.layers().next().is_some_and(|layer| layer.number <= self.shown_through);
+        self.has_writes_in_place() || (self.is_dirty() && (self.is_live() || self.has_plain_readers() || was_shown))
     }
 
     /// Whether it has such writes, or is secured for descriptors that can make them.

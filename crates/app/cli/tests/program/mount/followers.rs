@@ -27,6 +27,20 @@ fn they_read_the_log_as_it_is_saved_though_both_mounts_append() {
 }
 
 #[test]
+fn an_append_lands_where_it_was_shown_though_its_reader_has_left() {
+    let program = r#"
+        log = os.open("here/f", os.O_WRONLY | os.O_APPEND)
+        os.write(log, b"h")
+        with open("here/f") as reader: print(reader.read())
+        # If the mount has not heard of that close by then, there is only no race.
+        time.sleep(0.3)
+        with open("there/f", "a") as rival: rival.write("t")
+        os.close(log), print(open("there/f").read())"#;
+    let Some(said) = said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "0h\n0ht\n");
+}
+
+#[test]
 fn they_keep_their_version_if_another_client_overwrites_it_until_their_own_mount_appends() {
     let program = r#"
         reader, log = os.open("here/f", os.O_RDONLY), os.open("here/f", os.O_WRONLY | os.O_APPEND)

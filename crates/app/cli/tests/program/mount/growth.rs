@@ -241,3 +241,14 @@ fn a_hole_past_the_end_does_not_outdate_its_writer() {
     file.sync_all().and_then(|()| file.write_all(b"new")).and_then(|()| file.sync_all()).unwrap();
     assert_eq!(cluster.cat("/f"), b"new");
 }
+
+#[test]
+fn a_writer_that_has_filled_the_hole_at_its_old_end_can_write_there_again() {
+    let program = r#"
+        ours, theirs = os.open("here/f", os.O_RDWR), os.open("there/f", os.O_RDWR)
+        os.pwrite(theirs, b"t", 2), os.fsync(theirs)
+        print(attempt(os.pwrite, ours, b"1", 1), attempt(os.fsync, ours), attempt(os.pwrite, ours, b"2", 1))
+        os.close(ours), print(open("there/f").read())"#;
+    let Some(said) = super::said_on_two_mounts(&[], program) else { return };
+    assert_eq!(said, "1 None 1\n02t\n");
+}
