@@ -21,8 +21,9 @@ from typing import Any
 # An idle thread wakes at once. This only bounds the wait, as in a forked child, which has lost its threads.
 _WAKING_S_MAX = 10
 _marks: weakref.WeakKeyDictionary[Any, set[object]] = weakref.WeakKeyDictionary()
-# `multiprocessing` numbers the jobs of all its pools in order. By label: the first number that is not marked.
-_first_unmarked: dict[object, int] = {}
+# `multiprocessing` numbers the jobs of all its pools in order. By label: the first number that is not marked, and
+# that of the job which held the block, and so cannot have been handed over by it.
+_unmarked_jobs: dict[object, tuple[int, int | None]] = {}
 _own = threading.local()
 
 
@@ -69,18 +70,21 @@ def mark(older_threads: set[threading.Thread], *labels: object) -> None:
     for work in [*started, *_items(queues)]:
         _marks.setdefault(work, set()).update(labels)
     if (module := sys.modules.get("multiprocessing.pool")) and any(type(it).__name__ == "DummyProcess" for it in others):
-        _first_unmarked.update(dict.fromkeys(labels, next(module.job_counter)))
+        first, own = next(module.job_counter), _own_item()
+        for label in labels:
+            _unmarked_jobs[label] = first, own.number if isinstance(own, _PoolJob) and not is_marked(own, label) else None
 
 
 def is_marked(work: object, label: object) -> bool:
     if isinstance(work, _PoolJob):
-        return work.number < _first_unmarked.get(label, 0) and not work.has_ended()
+        first, holder = _unmarked_jobs.get(label, (0, None))
+        return work.number < first and work.number != holder and not work.has_ended()
     has_ended = work is None or (isinstance(work, threading.Thread) and work not in threads())
     return not has_ended and label in _marks.get(work, ())
 
 
 def runs_marked_item(label: object) -> bool:
-    return bool(_marks or _first_unmarked) and is_marked(_own_item(), label)
+    return bool(_marks or _unmarked_jobs) and is_marked(_own_item(), label)
 
 
 def _own_item() -> object:

@@ -239,6 +239,19 @@ def test_so_is_one_that_it_left_in_a_pool_of_multiprocessings(client, spec, home
     assert client.listdir(home) == ["new", "newer"]
 
 
+@pytest.mark.parametrize("kind", [ThreadPool, ThreadPoolExecutor])
+def test_a_pools_job_goes_on_after_a_block_of_its_own_has_failed(client, home, kind):
+    def work(name):
+        with contextlib.suppress(ZeroDivisionError), fsspec.filesystem("pactfs").transaction:
+            FRAME.to_csv(f"pactfs://{home}/{name}")
+            1 / 0
+        FRAME.to_csv(f"pactfs://{home}/{name}.failed")
+
+    with kind(2) as pool:
+        list(pool.map(work, ["sample"]))
+    assert client.listdir(home) == ["sample.failed"]
+
+
 def test_such_work_is_refused_on_pyarrows_threads_too(client, spec, home):
     ended = threading.Event()
     with ThreadPoolExecutor(1) as pool:
