@@ -1,11 +1,13 @@
-# Spark's `DROP TABLE` hides a table that it may not remove (open)
+# `DROP TABLE` hid a table that its user could not remove
 
-**Showed.** Plain use. New: the older jar passes. A warehouse is writable by a lab. Bob drops a table whose folder is Alice's, and in which he may remove nothing. On a disk, and with the older jar, her files stay where they are. Now her table is gone from its path, into a `.spark-staging-ID` that the guide says to remove.
+**Showed.** In a shared warehouse, Bob dropped a table whose folder was Alice's. He could remove none of her files, but they were all moved to a `.spark-staging-ID`, which the guide says to remove.
 
-**Cause.** `delete` in MountFileSystem.java renames the folder, which takes only a right to its parent, before it knows that it may empty it.
+**Cause.** A tree is hidden by a rename before it is removed, and that takes a right only to its parent.
 
-**Fix.** None has been tried.
+**Fix.** A folder that the user may not write in is not hidden. Hadoop's own code then does what it does on a disk.
 
-**Test.** [A script](../../bugs/open/spark-drop-hides-a-table-that-it-may-not-remove), which is expected to fail.
+**Cost.** One more request for each tree. If only a folder within it is closed, what is left stays hidden, and the error says where.
 
-**Found by.** An independent test of the fixes to the connectors.
+**Test.** `test_dropping_anothers_table_leaves_its_files_in_place`, which failed before.
+
+**Found by.** An independent test of the connectors' fixes.

@@ -76,6 +76,19 @@ def test_a_dropped_table_goes_at_once(spark):
 
 
 @one_catalog
+def test_dropping_anothers_table_leaves_its_files_in_place(spark, cluster, table, tmp_path):
+    key = tmp_path / "bob.toml"
+    cluster.run("pactfs", "user", "add", f"bob-{table.name[:8]}", "--out", key)
+    (table / "calls").mkdir(parents=True)
+    (table / "calls/rows.csv").write_text("1\n")
+    table.chmod(0o777)
+    with cluster.another_mount("--cluster", key) as files:
+        folder = spark._jvm.org.apache.hadoop.fs.Path(f"file://{files}/{table.name}/calls")
+        assert not folder.getFileSystem(spark._jsc.hadoopConfiguration()).delete(folder, True)
+    assert (table / "calls/rows.csv").read_text() == "1\n"
+
+
+@one_catalog
 @pytest.mark.parametrize("mode", ["static", "dynamic", "clauses"])
 def test_an_overwrite_replaces_every_folder_that_readers_take_for_its_partition(spark, table, mode):
     old = pyarrow.table({"reads": [1, 2, 3], "Tissue": ["liver", "bone marrow", "bone marrow"], "month": ["07", "07", "08"]})

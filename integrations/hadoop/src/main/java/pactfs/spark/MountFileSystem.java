@@ -130,7 +130,9 @@ public final class MountFileSystem extends LocalFileSystem {
       Releases.checkMayChange();
       File tree = pathToFile(path);
       File hidden = new File(tree.getParentFile(), ".spark-staging-" + UUID.randomUUID());
-      if (!recursive || !Files.isDirectory(tree.toPath(), LinkOption.NOFOLLOW_LINKS) || !tree.renameTo(hidden)) {
+      // Renaming takes a right only to the parent, so it would also hide another's table, of which we may remove nothing.
+      boolean mayEmpty = Files.isDirectory(tree.toPath(), LinkOption.NOFOLLOW_LINKS) && tree.canWrite();
+      if (!recursive || !mayEmpty || !tree.renameTo(hidden)) {
         return super.delete(path, recursive);
       }
       if (!FileUtil.fullyDelete(hidden)) {
