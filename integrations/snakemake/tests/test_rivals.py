@@ -33,6 +33,22 @@ def test_a_rule_fails_if_a_path_that_it_wrote_leads_to_anothers_work(workflow, o
     assert (workflow / file).read_text() == "theirs\n" and "out" not in workflow.names()
 
 
+@pytest.mark.parametrize(
+    "making", ["mkdir -p made; chmod 2770 made", "mkdir -p made; setfacl -d -m g::rwx made", "cp -a model/. made"]
+)
+def test_rules_that_make_one_folder_alike_both_commit(workflow, making):
+    command = making + "; hold {wildcards.n}; touch made/{wildcards.n} {output}"
+    workflow.write(f'rule one:\n    output: "out{{n}}"\n    shell: "{command}"\n')
+    assert shell("mkdir -p model/inner", workflow.folder)
+    snakemake = workflow.start("out1", "out2")
+    workflow.await_held(snakemake, 1, 2)
+    workflow.free(1)
+    await_file(snakemake, workflow / "out1")
+    workflow.free(2)
+    finish(snakemake)
+    assert (workflow / "made/1").exists() and (workflow / "made/2").exists()
+
+
 def test_a_rival_that_commits_between_the_check_and_the_commit_is_judged_alike(tmp_path, monkeypatch):
     monkeypatch.setenv("PACTFS_FAILPOINTS", str(tmp_path))
     with new_cluster() as cluster:

@@ -88,6 +88,10 @@ impl Transaction {
         if (new.copies, new.coding) != (old.copies, old.coding) && old.kind == Kind::File {
             self.writes.touch(entry).recopy = true;
         }
+        let is_customised = (&new.group, new.copies, new.coding) != (&old.group, old.copies, old.coding);
+        if is_customised && self.is_snapshot_isolated && old.kind == Kind::Dir && self.made(id) {
+            self.parents.customised.insert(id);
+        }
         // Everyone who uses a path through this inode has read it, so it is not rewritten for nothing.
         if new != old {
             self.put_inode(id, &new);

@@ -38,6 +38,8 @@ pub(super) struct Parents {
     pub mergeable: BTreeMap<InodeId, Key>,
     /// Those in which a name has been looked up.
     pub searched: BTreeSet<InodeId>,
+    /// Under snapshot isolation: the new folders that have been given another group, copies or coding.
+    pub customised: BTreeSet<InodeId>,
     /// The files that only blind operations have made and touched, with the keys of their names.
     pub blind_files: BTreeMap<InodeId, Key>,
     /// Whether the running operation is one.
@@ -60,6 +62,7 @@ impl Parents {
     pub fn undo_from(&mut self, first: InodeId) {
         self.mergeable.split_off(&first);
         self.searched.split_off(&first);
+        self.customised.split_off(&first);
         self.blind_files.split_off(&first);
     }
 

@@ -29,6 +29,9 @@ impl Transaction {
             {
                 continue;
             }
+            if self.parents.customised.contains(&ours) && !(own.group == rival.group && rival.bequeaths_as(&own)) {
+                continue;
+            }
             merge.onto.insert(ours, theirs);
             merge.dropped.extend([name.clone(), Inode::key(ours)]);
             merge.read_only.extend((!self.may(&rival, WRITE)).then_some(ours));

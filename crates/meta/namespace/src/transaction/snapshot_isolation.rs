@@ -34,8 +34,8 @@ impl Transaction {
             (self.reads, self.parents, self.writes.trail) = (reads, parents, trail);
             return answer;
         }
-        // A mount sets the times of each folder that it makes. That must not keep the folder from merging with a rival's.
-        let mergeable = only_sets_times(op).then(|| mem::take(&mut self.parents.mergeable));
+        // A new folder's attributes are compared with a rival's at the commit, so setting them need not keep the two from merging.
+        let mergeable = matches!(op, Op::SetAttributes { .. }).then(|| mem::take(&mut self.parents.mergeable));
         let answer = self.run_op(op);
         self.parents.mergeable.extend(mergeable.into_iter().flatten());
         answer
@@ -135,10 +135,6 @@ fn reached(view: ReadView<'_>, path: &FsPath) -> Option<DirEntry> {
 /// A task's commit stats a marker of its job's, so that it fails once the scheduler has taken that away.
 fn is_fence(op: &Op) -> bool {
     matches!(op, Op::Stat { path, .. } if path.names().take(2).eq([SYSTEM_FOLDER, JOBS_FOLDER]))
-}
-
-fn only_sets_times(op: &Op) -> bool {
-    matches!(op, Op::SetAttributes { change, .. } if change.sets_only_times())
 }
 
 /// What is decided now, with no table of recent writes to spare any lookup.

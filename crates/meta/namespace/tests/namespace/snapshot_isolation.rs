@@ -124,6 +124,26 @@ fn new_folders_merge_unless_their_modes_differ() {
 }
 
 #[test]
+fn new_folders_that_were_given_the_same_attributes_merge() {
+    for given in ["chmod /x 2770", "chgrp /x lab", "copies /x 2", "default-acl /x 770+bob=5"] {
+        check(&format!(
+            "
+            a isolate; mkdir /x; {given}; put /x/a 1
+            b isolate; mkdir /x; mkdir /x/b; {given}; put /x/b/f 2; chmod /x/b 700
+            a commit
+            b commit
+            now ls /x => a b
+            now cat /x/b/f => 2
+            late isolate; mkdir /y; {given}
+            now mkdir /y
+            late clashes => /y
+            late commit => conflict
+        "
+        ));
+    }
+}
+
+#[test]
 fn a_jobs_marker_is_still_validated_and_no_record_claims_to_know_the_reads() {
     check(
         "
