@@ -134,12 +134,9 @@ fn new_folders_that_were_given_the_same_attributes_merge() {
             b commit
             now ls /x => a b
             now cat /x/b/f => 2
-            late isolate; mkdir /y; {given}
-            now mkdir /y
-            late clashes => /y
-            late commit => conflict
         "
         ));
+        check(&format!("a isolate; mkdir /x; {given} \n now mkdir /x \n a clashes => /x \n a commit => conflict"));
     }
 }
 
