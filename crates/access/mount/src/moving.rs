@@ -220,6 +220,7 @@ impl Tree {
             state.pages.fresh = has_pages.then(Default::default);
             state.told_size = Some(state.told_size.unwrap_or(end)).filter(|&told| told < size);
             state.is_shedding |= has_pages || size != end;
+            state.has_grown |= size > end;
             state.is_retired |= state.is_shedding;
             let shedding = state.is_shedding.then(|| Shedding {
                 tree: self.clone(),
@@ -246,7 +247,7 @@ impl Tree {
                 if state.moves != moves {
                     return Ok(());
                 } else if state.pages.fresh.is_none() && sized_at == Some(state.displaced_appends) {
-                    state.is_shedding = false;
+                    (state.is_shedding, state.has_grown) = (false, false);
                     break;
                 }
                 (state.pages.fresh.is_some(), state.displaced_appends, state.has_writers())

@@ -128,8 +128,7 @@ impl Tree {
         self.await_admission(node, range, is_direct).await?;
         let awaits_size = || {
             let state = node.state.lock();
-            let has_grown = state.told_size.is_some() || state.old_end.is_some_and(|end| end < state.stat.size);
-            state.is_shedding && has_grown && state.pages.fresh.is_none() && state.is_live()
+            state.has_grown && state.pages.fresh.is_none() && state.is_live()
         };
         let began = Instant::now();
         while awaits_size() && began.elapsed() < self.timeout / 4 {

@@ -92,6 +92,8 @@ pub struct State {
     pub moved_at: u64,
     /// Whether the kernel may still have the pages or the size of the version before.
     pub is_shedding: bool,
+    /// Whether any of the moves that it is shedding made it larger.
+    pub has_grown: bool,
     /// Meanwhile: the smaller size that it knows, until it may be told the true one.
     pub told_size: Option<u64>,
     /// The threads that wait for the true one in a read or a seek.
@@ -173,6 +175,7 @@ impl State {
             moves: 0,
             moved_at: 0,
             is_shedding: false,
+            has_grown: false,
             told_size: None,
             size_askers: Vec::new(),
             displaced_appends: 0,
