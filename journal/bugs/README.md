@@ -161,7 +161,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [close-breaks-another-threads-tuple](close-breaks-another-threads-tuple.md) | A stream that was collected could make another thread's `tuple(...)` fail |
 | [closed-compressor-saves-nothing](closed-compressor-saves-nothing.md) | Closing a compressor of fsspec's saved nothing |
 | [closed-new-folder-bars-resume](closed-new-folder-bars-resume.md) | A job that had given a new folder mode 600 could not be resumed |
-| [closed-reader-was-shown-an-append-that-lands-elsewhere](closed-reader-was-shown-an-append-that-lands-elsewhere.md) | A reader was shown an append that then lands elsewhere (open) |
+| [closed-reader-was-shown-an-append-that-lands-elsewhere](closed-reader-was-shown-an-append-that-lands-elsewhere.md) | A reader that had left was shown an append that landed elsewhere |
 | [closed-stdin-empties-file](closed-stdin-empties-file.md) | `put -` with stdin closed emptied the file |
 | [closed-stream-reopened-by-name](closed-stream-reopened-by-name.md) | `put /dev/stdin` with stdin closed emptied the file |
 | [cluster-start-skips-a-dying-node](cluster-start-skips-a-dying-node.md) | `cluster start` straight after `kill -9` started nothing |
@@ -427,7 +427,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [full-namenodes-refuse-a-removal](full-namenodes-refuse-a-removal.md) | On full namenodes, somebody else's snapshot makes the removal of most files by name fail (open) |
 | [full-namenodes-take-no-removal](full-namenodes-take-no-removal.md) | Namenodes whose disks were filled to the last byte could commit no removal |
 | [full-scratch-disk-publishes-cut-output](full-scratch-disk-publishes-cut-output.md) | A task that met a full scratch disk published a file that was cut short |
-| [full-scratch-fails-anothers-job-over-its-quota](full-scratch-fails-anothers-job-over-its-quota.md) | One task's full disk failed another user's job on its quota |
+| [full-scratch-fails-anothers-job-over-its-quota](full-scratch-fails-anothers-job-over-its-quota.md) | One task's full scratch disk failed another user's job |
 | [gateway-thief](gateway-thief.md) | The thief of a gateway's file can disturb that gateway's users (open) |
 | [generator-closed-in-except-loses-file](generator-closed-in-except-loses-file.md) | A generator that was closed in an `except` block still discarded its file in silence |
 | [generator-discards-file-in-silence](generator-discards-file-in-silence.md) | A generator that was closed discarded its file, and nobody was told |
@@ -448,6 +448,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [gpu-task-is-never-retried](gpu-task-is-never-retried.md) | A task with a GPU was never run again after one failed attempt |
 | [gpu-task-outgrows-every-gpu-worker](gpu-task-outgrows-every-gpu-worker.md) | A task with a GPU was given more memory than any worker with a GPU had |
 | [half-full-namenode-never-rejoins](half-full-namenode-never-rejoins.md) | A namenode whose store took over half of its disk never rejoined |
+| [half-privileged-cp-p-fails-for-a-known-owner](half-privileged-cp-p-fails-for-a-known-owner.md) | `cp -p` and `tar x` of a colleague's file failed for root, and for an administrator |
 | [handed-on-stack-ends-transaction](handed-on-stack-ends-transaction.md) | A transaction was aborted in silence when a guard let go of its `ExitStack` |
 | [hangup-loses-mounts-writes](hangup-loses-mounts-writes.md) | Closing a mount's terminal lost its uncommitted writes |
 | [hard-link-reopens-file-in-snapshot](hard-link-reopens-file-in-snapshot.md) | Removing a second link reopened a closed file in a snapshot |
@@ -598,7 +599,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [locks-fail-beside-other-programs](locks-fail-beside-other-programs.md) | A lock can fail beside a program that takes none |
 | [logs-reader-misses-its-own-mounts-rewrite](logs-reader-misses-its-own-mounts-rewrite.md) | A log's reader missed its own mount's rewrite |
 | [lone-corrupt-copy-is-read-without-end](lone-corrupt-copy-is-read-without-end.md) | A block's last copy, if corrupt, was read again without end |
-| [lone-datanode-sheds-scheduled-snapshots](lone-datanode-sheds-scheduled-snapshots.md) | With one datanode left, scheduled snapshots were deleted as if it were full |
+| [lone-datanode-sheds-scheduled-snapshots](lone-datanode-sheds-scheduled-snapshots.md) | A nearly empty cluster shed its scheduled snapshots |
 | [long-job-is-stale-by-its-own-chmod](long-job-is-stale-by-its-own-chmod.md) | A job that runs for over 10 s is stale by its own `chmod` (open) |
 | [long-lines-fill-worker](long-lines-fill-worker.md) | A merge held a whole long line of every run at once |
 | [long-logs-wait-for-each-other](long-logs-wait-for-each-other.md) | Two tasks with very many requests each waited for the other's memory |
@@ -990,6 +991,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [rule-commits-stale-reads](rule-commits-stale-reads.md) | A rule's output of a corrected input passes for up to date (open) |
 | [rule-loses-a-files-copies](rule-loses-a-files-copies.md) | A file that a Snakemake rule edits with `sed -i` loses its copies (open) |
 | [rules-that-end-together-fail-over-the-same-bytes](rules-that-end-together-fail-over-the-same-bytes.md) | Snakemake rules that end together fail over the same bytes (open) |
+| [rules-that-make-one-folder-alike-fail](rules-that-make-one-folder-alike-fail.md) | Rules that made one folder alike failed |
 | [rules-that-tag-one-new-folder-alike-fail](rules-that-tag-one-new-folder-alike-fail.md) | Snakemake rules that tag one new folder alike fail (open) |
 | [run-commits-after-an-ignored-failed-read](run-commits-after-an-ignored-failed-read.md) | `pactfs run` committed though its script had ignored a read of lost bytes |
 | [run-hangs-if-its-parent-blocks-sigchld](run-hangs-if-its-parent-blocks-sigchld.md) | `pactfs run` hangs if its parent blocks `SIGCHLD` |
@@ -1036,7 +1038,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [s3-sync-misses-a-file-that-was-rolled-back](s3-sync-misses-a-file-that-was-rolled-back.md) | A sync missed a file that had been rolled back |
 | [s3-sync-misses-what-a-long-transaction-commits](s3-sync-misses-what-a-long-transaction-commits.md) | An S3 mirror misses what a long transaction commits (open) |
 | [s3-upload-over-a-file-is-refused-after-all-its-parts](s3-upload-over-a-file-is-refused-after-all-its-parts.md) | An upload over a file was refused after all its parts |
-| [s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts](s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts.md) | An upload over a link in a sticky folder is refused after all its parts (open) |
+| [s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts](s3-upload-over-a-link-in-a-sticky-folder-is-refused-after-all-its-parts.md) | An upload over a link in a sticky folder was refused only after all its parts |
 | [salloc-exits-129-after-its-own-scancel](salloc-exits-129-after-its-own-scancel.md) | `salloc` exited 129 if its command had just cancelled the job |
 | [saved-append-was-torn](saved-append-was-torn.md) | A saved file had a torn append (open) |
 | [saving-runs-never-catches-up](saving-runs-never-catches-up.md) | A worker that needed over 10 s to save its runs sent them again every 10 s |
@@ -1085,6 +1087,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [second-failover-kills-long-transaction](second-failover-kills-long-transaction.md) | A second failover during a long replay lost the transaction |
 | [second-fsck-finds-the-same-copy](second-fsck-finds-the-same-copy.md) | `fsck` said to run it again, and then failed on the same copy |
 | [second-mount-of-transaction-loses-write](second-mount-of-transaction-loses-write.md) | Two mounts of one transaction missed each other's writes |
+| [second-move-hides-that-a-mapped-file-grew](second-move-hides-that-a-mapped-file-grew.md) | A mapping of a file that grew and then changed got `SIGBUS` |
 | [second-pass-outlasts-its-timeout](second-pass-outlasts-its-timeout.md) | A second `import` or `export` waited out an outage for every file |
 | [second-restart-fails-renewing-put](second-restart-fails-renewing-put.md) | Two quick restarts of datanodes failed a large put at its commit |
 | [secrets-replaced-at-a-rollback-revive-keys](secrets-replaced-at-a-rollback-revive-keys.md) | New secrets at a rollback revived revoked keys |
@@ -1191,7 +1194,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [spark-commit-drops-a-tasks-file](spark-commit-drops-a-tasks-file.md) | A Spark commit replaced one of its own files |
 | [spark-confirms-a-write-after-its-mount-has-died](spark-confirms-a-write-after-its-mount-has-died.md) | Spark wrote to the local disk once its mount had died |
 | [spark-cuts-a-replaced-file-at-its-old-length](spark-cuts-a-replaced-file-at-its-old-length.md) | Spark cuts a replaced file at its old length |
-| [spark-drop-hides-a-table-that-it-may-not-remove](spark-drop-hides-a-table-that-it-may-not-remove.md) | Spark's `DROP TABLE` hides a table that it may not remove (open) |
+| [spark-drop-hides-a-table-that-it-may-not-remove](spark-drop-hides-a-table-that-it-may-not-remove.md) | `DROP TABLE` hid a table that its user could not remove |
 | [spark-failed-save-as-table-loses-table](spark-failed-save-as-table-loses-table.md) | A failed `saveAsTable` lost the old table |
 | [spark-files-ignore-their-partitions-group](spark-files-ignore-their-partitions-group.md) | Spark's files ignored their partition's own group |
 | [spark-files-miss-their-partitions-default-acl](spark-files-miss-their-partitions-default-acl.md) | Spark's files missed their partition's default ACL |
@@ -1275,6 +1278,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [swapped-namenode-files-pass-wait-safe](swapped-namenode-files-pass-wait-safe.md) | A namenode whose files were swapped for copies, or cut short, while it ran passed `wait-safe` |
 | [sync-during-an-outage-takes-everybodys-groups](sync-during-an-outage-takes-everybodys-groups.md) | `user sync` took everybody's groups during an outage |
 | [sync-fails-for-good-on-a-large-group](sync-fails-for-good-on-a-large-group.md) | One large group stopped `user sync` for good |
+| [sync-needs-force-for-ever](sync-needs-force-for-ever.md) | `user sync` needed `--force` for ever once a primary group was gone |
 | [sync-opens-new-files-to-everybody-for-a-group-with-a-space](sync-opens-new-files-to-everybody-for-a-group-with-a-space.md) | `user sync` made everybody's group a user's first |
 | [tail-stops-for-good-after-two-mounts-append](tail-stops-for-good-after-two-mounts-append.md) | `tail -F` stopped for good after two mounts had appended |
 | [taking-a-minute-off-a-time-limit-lifts-it](taking-a-minute-off-a-time-limit-lifts-it.md) | Taking a minute off a time limit lifted it |
@@ -1302,6 +1306,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [text-appender-cannot-seek-in-a-transaction](text-appender-cannot-seek-in-a-transaction.md) | A text appender could not seek in a transaction |
 | [third-fragment-waits-in-a-rack](third-fragment-waits-in-a-rack.md) | While a block is coded on uneven racks, one rack gets three fragments (open) |
 | [third-job-of-chain-turns-up-to-date-again](third-job-of-chain-turns-up-to-date-again.md) | The last job of a chain was up to date again once the first had been run again |
+| [thread-pools-job-is-refused-after-its-own-block](thread-pools-job-is-refused-after-its-own-block.md) | A job in a `ThreadPool` was refused after its own block failed |
 | [three-rotten-copies-lose-a-good-chunk](three-rotten-copies-lose-a-good-chunk.md) | With all three copies of a block damaged, repair deleted the only good instance of a chunk |
 | [tidying-kept-tree-changes-snapshot](tidying-kept-tree-changes-snapshot.md) | Removing part of a kept tree gave a closed file away in a snapshot, and refused an open one |
 | [tidying-removes-others-folders](tidying-removes-others-folders.md) | Removing an account's leftovers also removed other people's folders |
@@ -1403,7 +1408,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [writer-does-not-follow-moved-folder](writer-does-not-follow-moved-folder.md) | A writer lost its writes when another client moved its folder |
 | [writer-loses-twice-moved-folder](writer-loses-twice-moved-folder.md) | A writer lost its writes when its folder moved twice in quick succession |
 | [writer-misses-own-writes-after-a-vanished-file](writer-misses-own-writes-after-a-vanished-file.md) | A writer missed its own appends after another file had vanished |
-| [writer-of-stripes-cannot-rewrite-its-own](writer-of-stripes-cannot-rewrite-its-own.md) | A writer of stripes cannot rewrite its own (open) |
+| [writer-of-stripes-cannot-rewrite-its-own](writer-of-stripes-cannot-rewrite-its-own.md) | A writer of stripes could not rewrite its own |
 | [writer-waits-for-slow-link](writer-waits-for-slow-link.md) | A writer waited for a slow link though a fast datanode had come back |
 | [writes-from-before-a-pause-commit-after-the-lock](writes-from-before-a-pause-commit-after-the-lock.md) | Writes from before a pause can commit after their lock file has passed on |
 | [writes-stall-for-seconds](writes-stall-for-seconds.md) | Writes stall for over 2 s on a very large, overloaded cluster (open) |
