@@ -13,24 +13,17 @@ use std::time::Duration;
 
 use pactfs_job_api::scripts::ScriptId;
 use pactfs_job_api::{Counted, Resources, Wait};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::Board;
 use super::bid::Bid;
+use super::reservations::Patience;
 use crate::clock::TICK;
 use crate::policy::shares::{Cap, Claimant};
 use crate::scripts::lines::LineId;
 use crate::scripts::timetable::{Room, Timetable, end_ms};
 
 const FIRST_PATIENCE: Duration = Duration::from_secs(30);
-
-#[derive(Default)]
-pub(super) struct Patience {
-    /// For how long each has held a cap, in all, and at what total it next gives way.
-    held: FxHashMap<Claimant, (Duration, Duration)>,
-    /// Until the next tick, nobody holds the caps of these.
-    giving_way: Vec<(Claimant, Cap)>,
-}
 
 impl Board {
     /// Call this on each tick, before the holds are lifted.

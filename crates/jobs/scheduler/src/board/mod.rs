@@ -77,7 +77,7 @@ use rustc_hash::FxHashMap;
 
 use self::live::{AttemptFate, Live};
 use self::queue_passes::QueueDoor;
-use self::reservations::WorkerReservations;
+use self::reservations::{Patience, WorkerReservations};
 use self::script_state::Scripts;
 use crate::clock::{Now, TICK};
 use crate::fleet::grace::Grace;
@@ -108,7 +108,7 @@ pub(crate) struct Board {
     pub push_bytes_min: u64,
     vacancies: Vacancies,
     reservations: WorkerReservations,
-    patience: capping::Patience,
+    patience: Patience,
     /// The workers and jobs whose place in `vacancies` or `shares` may be out of date. Each tick lists them all, since
     /// the passing of time changes that too.
     changed_workers: Vec<NodeName>,
@@ -159,7 +159,7 @@ impl Board {
             push_bytes_min: crate::PUSH_BYTES_MIN,
             vacancies: Vacancies::default(),
             reservations: WorkerReservations::default(),
-            patience: Default::default(),
+            patience: Patience::default(),
             changed_workers: Vec::new(),
             changed_jobs: Vec::new(),
             reconsider: false,

@@ -1,6 +1,8 @@
 //! The table of reservations: at most one for each worker, indexed by claimant and by task. [`super::reserving`] explains
 //! them.
 
+use std::time::Duration;
+
 use pactfs_job_api::{Counted, Resources};
 use pactfs_types::NodeName;
 use rustc_hash::FxHashMap;
@@ -18,6 +20,14 @@ pub(super) struct WorkerReservations {
     pub caps_held: Vec<(Claimant, Cap, u64)>,
     /// Those times are dear to work out, so they are kept until the next tick.
     pub cap_openings_ms: FxHashMap<Claimant, u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Patience {
+    /// For how long each has held a cap, in all, and at what total it next gives way.
+    pub held: FxHashMap<Claimant, (Duration, Duration)>,
+    /// Until the next tick, nobody holds the caps of these.
+    pub giving_way: Vec<(Claimant, Cap)>,
 }
 
 impl WorkerReservations {
