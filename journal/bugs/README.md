@@ -116,6 +116,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [cache-write-outlives-an-aborted-spec-transaction](cache-write-outlives-an-aborted-spec-transaction.md) | A cache's transaction commits a write of an aborted `spec.transaction` within it |
 | [cache-write-removes-the-readers-copy](cache-write-removes-the-readers-copy.md) | A write through a cache removed its readers' copy |
 | [cache-writers-share-one-local-file](cache-writers-share-one-local-file.md) | Writers through a cache of fsspec's shared one local file |
+| [cached-local-name-goes-with-a-newer-version](cached-local-name-goes-with-a-newer-version.md) | A checked cache's local name goes when its file is fetched again (open) |
 | [cached-patch-undoes-own-transactions-write](cached-patch-undoes-own-transactions-write.md) | A patch through a cache can undo a write of its own transaction |
 | [caches-aborted-transaction-keeps-changes-over-a-wrapper](caches-aborted-transaction-keeps-changes-over-a-wrapper.md) | A cache's aborted transaction keeps changes that went through a wrapper (open) |
 | [caches-closed-file-is-archived-as-a-link](caches-closed-file-is-archived-as-a-link.md) | A cached file's earlier local name is archived as a link |
@@ -474,6 +475,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [idle-participants-keep-others-out](idle-participants-keep-others-out.md) | The 1,025th process to join a transaction waited for an earlier one to end |
 | [idle-store-is-refused](idle-store-is-refused.md) | `msync` could fail with `ESTALE` though nothing was lost |
 | [ignored-read-error-is-published](ignored-read-error-is-published.md) | A task that ignored a failed read was published |
+| [imap-that-began-before-a-failed-block-is-refused](imap-that-began-before-a-failed-block-is-refused.md) | An `imap` that began before a failed block has its later items refused (open) |
 | [import-and-cp-make-a-folder-at-the-site-path](import-and-cp-make-a-folder-at-the-site-path.md) | `import`, `cp` and `mv` make a folder at the site path (open) |
 | [import-cannot-update-a-write-protected-folder](import-cannot-update-a-write-protected-folder.md) | An import could not update a write-protected top |
 | [import-exits-1-after-committing](import-exits-1-after-committing.md) | `import` exited 1 after it had published its tree |
@@ -1359,6 +1361,7 @@ One file for each bug that was found in `e9bd3a6` or later. Each ends with who f
 | [unsynced-store-mixes-with-later-write](unsynced-store-mixes-with-later-write.md) | A store that was not yet synced was mixed with another's later write |
 | [untouched-chain-is-stale-at-once](untouched-chain-is-stale-at-once.md) | A chain was stale as soon as it had published, if its first job had made the project's folder on a mount |
 | [unwritten-file-leaves-fate](unwritten-file-leaves-fate.md) | A file that one transaction made, linked and removed left a row behind |
+| [unwritten-python-file-counts-as-lost](unwritten-python-file-counts-as-lost.md) | A Python file that was never written counts as lost (open) |
 | [up-to-date-ignores-listings-and-transaction](up-to-date-ignores-listings-and-transaction.md) | A job was called up to date though what its tasks had listed, missed or read in their transactions had changed |
 | [upgrade-leaves-kept-files-behind](upgrade-leaves-kept-files-behind.md) | `get -r /` left out what failed jobs had kept |
 | [upgrade-refuses-a-program-that-read-again](upgrade-refuses-a-program-that-read-again.md) | After making its lock exclusive, a program cannot overwrite new bytes that it has read |
