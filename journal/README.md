@@ -263,6 +263,13 @@ The entries on backups, packed rows, catching up by file and direct writes descr
 | [gateway-0.8.0](reviews/gateway-0.8.0.md) | Does somebody who should be refused reach anything through an S3 key, a link or a stolen gateway's file? |
 | [connectors-0.8.0](reviews/connectors-0.8.0.md) | Do Python, Snakemake and Spark lose, garble or show anything that a local disk does not? |
 | [slurm-0.8.0](reviews/slurm-0.8.0.md) | Do terminals admit only their owner, keep streams whole and commit only whole work? Do backfill, affinity and limits hold? |
+| [promises-0.8.0](reviews/promises-0.8.0.md) | Do the promises hold under a thousand faults? |
+| [mount-fixes-0.9.0](reviews/mount-fixes-0.9.0.md) | Did the mount's fixes for 0.9.0 break anything that worked? |
+| [core-fixes-0.9.0](reviews/core-fixes-0.9.0.md) | The same for snapshots, disks, scratch and a coordinator that is cut off. |
+| [rights-fixes-0.9.0](reviews/rights-fixes-0.9.0.md) | The same for owners, ACLs, imports and exports. |
+| [operating-fixes-0.9.0](reviews/operating-fixes-0.9.0.md) | The same for restores, the upgrade and the gateway. |
+| [steps-fixes-0.9.0](reviews/steps-fixes-0.9.0.md) | The same for `srun`, `salloc` and caps. |
+| [connectors-fixes-0.9.0](reviews/connectors-fixes-0.9.0.md) | The same for Python, Snakemake and Spark. |
 | [bugs/](bugs) | For each bug that was found in `e9bd3a6` or in its fixes: how did it show, what was done, and what did that cost? |
 | [cost-of-fixes](cost-of-fixes.md) | What did those fixes cost in all, in speed, formats and availability? |
 | [unreleased-work](unreleased-work.md) | What followed `e9bd3a6` and was set aside, and which of its fixes were carried over? |
