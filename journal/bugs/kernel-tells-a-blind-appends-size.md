@@ -7,7 +7,7 @@ In 0.7.0 any append lost that conflict.
 
 **Fix.** [No append on a mount is blind any more](../one-node-for-a-mount.md#appends-in-a-transaction). Each has a position, and has read the size.
 
-**Cost.** Tasks that append to one log through their mounts conflict again.
+**Cost.** Tasks that append to one log through their mounts conflict again. So promise M40 is withdrawn, and with it the report `touch-makes-an-append-conflict`, that a `touch` before an append brought on such a conflict.
 
 **Test.** `mount::transaction::an_append_has_a_position_and_so_conflicts_with_another_clients`, which failed before.
 
